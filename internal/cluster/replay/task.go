@@ -41,6 +41,8 @@ type SplitTask struct {
 	leave   context.CancelFunc
 	fetched atomic.Bool // This worker has had all its pieces.
 
+	forgone sync.Map // The segments that this worker reads itself, since their pieces did not come.
+
 	replayed atomic.Int64 // Segments, for people to see.
 
 	cuts  map[int]*cut // By segment: those that are this worker's to cut. Never changed.
@@ -119,7 +121,7 @@ func (st *SplitTask) cutAll() {
 		running.Go(func() {
 			c.fill(st.worker.cut(st.ctx, st.plan, segment, everyWorker))
 			for index, taken := range c.taken {
-				if !st.await(st.ctx, index, taken, maxWorkerStall) {
+				if !st.await(st.ctx, index, Request{Segment: segment, Held: true}, taken, maxWorkerStall) {
 					c.take(index)
 				}
 			}
@@ -169,8 +171,8 @@ func (st *SplitTask) handOut(ctx context.Context, segment, index int, use func(p
 	return use(p)
 }
 
-// await waits for something that a worker is to do, and reports whether it did.
-func (st *SplitTask) await(ctx context.Context, index int, done <-chan struct{}, longest time.Duration) bool {
+// await waits for something that a worker is to do, and reports whether it did. Meanwhile it puts a question by Attend.
+func (st *SplitTask) await(ctx context.Context, index int, question Request, done <-chan struct{}, longest time.Duration) bool {
 	p := &st.peers[index]
 	for pieces, since := p.pieces.Load(), time.Now(); !p.absent.Load(); {
 		select {
@@ -180,7 +182,10 @@ func (st *SplitTask) await(ctx context.Context, index int, done <-chan struct{},
 			return false
 		case <-time.After(attendEvery):
 		}
-		err := st.attends(ctx, index)
+		err := st.attends(ctx, index, question)
+		if errs.Is(err, errs.NotFound) { // It may be waiting for a later segment, which needs this one's room.
+			return false
+		}
 		if now := p.pieces.Load(); now != pieces {
 			pieces, since = now, time.Now()
 		} else if err == nil && time.Since(since) > longest {
@@ -198,13 +203,21 @@ func (st *SplitTask) await(ctx context.Context, index int, done <-chan struct{},
 	return false
 }
 
-func (st *SplitTask) attends(ctx context.Context, index int) error {
-	if index == st.self {
-		return nil
+func (st *SplitTask) attend(question *Request) error {
+	if _, forgone := st.forgone.Load(question.Segment); forgone && question.Held {
+		return errs.New(errs.NotFound, "this server reads that segment itself")
 	}
+	return nil
+}
+
+func (st *SplitTask) attends(ctx context.Context, index int, question Request) error {
+	if index == st.self {
+		return st.attend(&question)
+	}
+	question.Group, question.Plan = st.worker.Group, st.plan.ID
 	ctx, cancel := context.WithTimeout(ctx, attendTimeout)
 	defer cancel()
-	_, err := Attend.Call(ctx, st.worker.Pool, st.plan.Workers[index], &Request{Group: st.worker.Group, Plan: st.plan.ID})
+	_, err := Attend.Call(ctx, st.worker.Pool, st.plan.Workers[index], &question)
 	return err
 }
 
@@ -243,6 +256,7 @@ func (st *SplitTask) obtain(ctx context.Context, segment int, stuck func(error))
 	if p, ok := st.fromCutter(ctx, segment); ok {
 		return p, nil
 	}
+	st.forgone.Store(segment, nil)
 	var pieces []piece
 	err := backoff.Until(ctx, func() (err error) {
 		if pieces, err = st.worker.cut(ctx, st.plan, segment, st.self); err != nil && ctx.Err() == nil {
@@ -274,7 +288,7 @@ func (st *SplitTask) fromCutter(ctx context.Context, segment int) (piece, bool) 
 			p, err = st.fetch(ctx, st.plan.Workers[cutter], segment)
 		}
 	}()
-	if !st.await(ctx, cutter, done, longestFetch) {
+	if !st.await(ctx, cutter, Request{}, done, longestFetch) {
 		return nil, false
 	}
 	st.peers[cutter].pieces.Add(1)
@@ -282,7 +296,7 @@ func (st *SplitTask) fromCutter(ctx context.Context, segment int) (piece, bool) 
 }
 
 func (st *SplitTask) fetch(ctx context.Context, addr string, segment int) (p piece, _ error) {
-	call, err := Fetch.Open(ctx, st.worker.Pool, addr, &Request{st.worker.Group, st.plan.ID, segment, st.self})
+	call, err := Fetch.Open(ctx, st.worker.Pool, addr, &Request{Group: st.worker.Group, Plan: st.plan.ID, Segment: segment, WorkerIndex: st.self})
 	if err != nil {
 		return nil, err
 	}

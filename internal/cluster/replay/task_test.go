@@ -67,10 +67,13 @@ type funeral struct {
 	records [][]cell.Cell // The first is at position 1.
 	network pipes
 	read    func(segment int) error // Says whether a segment can be read just now.
+	late    time.Duration           // How long after the others the first worker gets the plan.
+	beside  int                     // Other replays, with which each worker shares its room.
 
 	mu     sync.Mutex
 	reads  int
 	saves  int
+	saved  time.Time                 // The last save.
 	tables map[int]map[string]string // By assignment: what its saved edit sets come to.
 	ended  map[int]bool              // By assignment.
 }
@@ -143,7 +146,7 @@ func (f *funeral) readSegment(_ context.Context, s wal.Segment, each func(ids.Po
 func (f *funeral) save(editSets []EditSet, last bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.saves++
+	f.saves, f.saved = f.saves+1, time.Now()
 	for _, p := range editSets {
 		for _, layer := range p.Layers() {
 			span, err := layer.Next()
@@ -186,12 +189,18 @@ func (f *funeral) hold(trouble func(ctx context.Context, die func()) error) {
 		w := NewWorker(ctx, Config{
 			Read: f.readSegment, Now: func() int64 { return now }, Pool: pool, Log: slog.New(slog.DiscardHandler), EditBytes: 4 << 10, Cores: 2,
 		})
+		for i := range f.beside {
+			defer w.Join(&Plan{ID: fmt.Sprint("beside ", i), Workers: []string{addr}}, 0).Leave()
+		}
 		var calls rpc.Server
 		Fetch.Handle(&calls, w.Serve)
 		Attend.Handle(&calls, func(ctx context.Context, r *Request) (*rpc.None, error) { return nil, w.Attend(ctx, r) })
 		all.Go(func() { calls.Serve(ctx, f.network[addr]) })
 		group := map[bool]*sync.WaitGroup{true: &all, false: &others}[index == 0]
 		group.Go(func() {
+			if index == 0 {
+				time.Sleep(f.late)
+			}
 			task := w.Join(f.plan, index)
 			defer task.Leave()
 			_ = task.Replay(ctx, func(error) {}, func(editSets []EditSet, last bool) (err error) {
@@ -250,6 +259,18 @@ func TestTheOthersFinishWithoutAnHeir(t *testing.T) {
 			f.wantEnded(1)
 		})
 	}
+}
+
+// The others' first fetches fail, and so they never take those pieces. But they find the worker there when they next ask.
+func TestAWorkerThatJoinsJustTooLateHoldsUpNobody(t *testing.T) {
+	inFuneral(t, "late", func(f *funeral) {
+		began := time.Now()
+		f.late, f.beside = planDelay+attendEvery/5, 3
+		f.hold(func(context.Context, func()) error { return nil })
+		if f.wantEnded(0); f.saved.Sub(began) > maxWorkerStall/2 {
+			f.t.Errorf("the replay took %v", f.saved.Sub(began))
+		}
+	})
 }
 
 func TestASegmentThatBreaksOffIsWaitedFor(t *testing.T) {

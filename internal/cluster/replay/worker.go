@@ -26,7 +26,7 @@ import (
 const (
 	// Fetch answers with the runs of one piece, several to a message.
 	Fetch = rpc.Stream[Request]("replay.fetch")
-	// Attend succeeds if the server still has its part in the plan.
+	// Attend succeeds if the server still has its part in the plan. It fails with errs.NotFound if the server will not fetch a piece that is held for it.
 	Attend = rpc.Method[Request, rpc.None]("replay.attend")
 )
 
@@ -36,6 +36,8 @@ type Request struct {
 	Plan        string
 	Segment     int
 	WorkerIndex int `cbor:"Heir"`
+	// Held, in Attend, says that the caller holds the server's piece of Segment.
+	Held bool `cbor:",omitempty"`
 }
 
 const (
@@ -154,8 +156,11 @@ func (w *Worker) find(ctx context.Context, plan string) (st *SplitTask, _ error)
 
 // Attend answers the call of that name.
 func (w *Worker) Attend(ctx context.Context, request *Request) error {
-	_, err := w.find(ctx, request.Plan)
-	return err
+	st, err := w.find(ctx, request.Plan)
+	if err != nil {
+		return err
+	}
+	return st.attend(request)
 }
 
 // Serve answers Fetch.
