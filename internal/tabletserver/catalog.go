@@ -10,6 +10,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -271,14 +272,26 @@ func judge(ctx context.Context, tx *tabletgroup.Txn, change *catalog.Change) (_ 
 	return change.Judge(stored)
 }
 
-// flushCatalogTimeout keeps a frozen server of the catalog from holding up a trim after its tablets have left it.
-const flushCatalogTimeout = 10 * time.Second
+const (
+	// flushCatalogTimeout keeps a frozen server of the catalog from holding up a trim after its tablets have left it.
+	// It is for each tablet, since there may be hundreds.
+	flushCatalogTimeout = 10 * time.Second
+	// flushCatalogAtOnce is how many are flushed at a time.
+	flushCatalogAtOnce = 16
+)
+
+// flushEach flushes some tablets of the catalog, and stops at an error.
+func flushEach(ctx context.Context, roots []wire.Location, flush func(context.Context, wire.Location) error) error {
+	return parallel.Try(ctx, flushCatalogAtOnce, roots, func(ctx context.Context, root wire.Location) error {
+		ctx, cancel := context.WithTimeout(ctx, flushCatalogTimeout)
+		defer cancel()
+		return flush(ctx, root)
+	})
+}
 
 // flushCatalog is tabletgroup.Config.FlushCatalog.
 func (s *server) flushCatalog(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, flushCatalogTimeout)
-	defer cancel()
-	for _, root := range s.catalog.Roots() {
+	return flushEach(ctx, s.catalog.Roots(), func(ctx context.Context, root wire.Location) error {
 		order := control.Order{Verb: control.Flush, Tablets: []wire.Location{root}}
 		reply, err := control.Do.Call(ctx, s.Pool, root.Owner.Addr, &control.For[control.Order]{Incarnation: root.Owner.Incarnation, Request: order})
 		switch {
@@ -289,6 +302,6 @@ func (s *server) flushCatalog(ctx context.Context) error {
 		case len(reply.Done) == 0:
 			return errs.New(errs.NotServing, "%s no longer has that tablet of the catalog", root.Owner.Name)
 		}
-	}
-	return nil
+		return nil
+	})
 }

@@ -1,0 +1,28 @@
+package tabletserver
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+func TestALargeCatalogIsFlushedButAFrozenServerIsNotWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roots := make([]wire.Location, 1500)
+		var flushed atomic.Int64
+		taking := func(each time.Duration) error {
+			return flushEach(t.Context(), roots, func(ctx context.Context, _ wire.Location) error { flushed.Add(1); return backoff.Sleep(ctx, each) })
+		}
+		if err := taking(200 * time.Millisecond); err != nil || int(flushed.Load()) != len(roots) {
+			t.Errorf("%d of %d tablets were flushed: %v", flushed.Load(), len(roots), err)
+		}
+		if began, err := time.Now(), taking(time.Hour); err == nil || time.Since(began) > flushCatalogTimeout {
+			t.Errorf("with frozen servers, it ended after %v with %v", time.Since(began), err)
+		}
+	})
+}
