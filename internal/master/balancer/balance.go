@@ -61,6 +61,7 @@ type Balancer struct {
 // Start balances and merges for the rest of the term.
 func Start(term *lead.Term, servers *servermgr.Manager, assigner *assign.Assigner) *Balancer {
 	b := &Balancer{Term: term, serverMgr: servers, assigner: assigner}
+	b.Repeat("weighing the servers", servermgr.PollEvery, b.weigh)
 	b.Repeat("balancing", servermgr.PollEvery, b.balance)
 	b.Repeat("merging cold tablets", mergeEvery, b.mergeCold)
 	return b
@@ -94,6 +95,17 @@ func (r *cooldownList) has(at wire.Location) bool {
 	return time.Now().Before(r.until[string(wire.CatalogKey(at.Table, at.Range.Start))])
 }
 
+// weigh publishes the servers' mean load, by which they cut hot tablets. It does not wait for a round of moves.
+func (b *Balancer) weigh(context.Context) error {
+	members := b.serverMgr.Willing()
+	var total float64
+	for _, m := range members {
+		total += m.Report().Weight.Load
+	}
+	b.serverMgr.MeanLoad.Store(int64(total) / int64(max(len(members), 1)))
+	return nil
+}
+
 // balance makes one round of moves, if the servers' reports call for any.
 func (b *Balancer) balance(ctx context.Context) error {
 	b.resting.prune()
@@ -113,7 +125,6 @@ func (b *Balancer) balance(ctx context.Context) error {
 			}
 		}
 	}
-	b.serverMgr.MeanLoad.Store(int64(total) / int64(max(len(members), 1)))
 	if !steady {
 		return backoff.Sleep(ctx, measuring+b.serverMgr.ReportEvery()) // The reports are about to change.
 	}
