@@ -2,7 +2,6 @@ package registry
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,9 +17,10 @@ type Mirror[T any] struct {
 	current atomic.Pointer[reflection[T]]
 
 	mu      sync.Mutex // Guards the fields below.
-	byKey   map[string]T
-	resting bool // A copy was published a moment ago.
-	behind  bool // byKey has changed since.
+	keys    []string   // In order.
+	values  []T        // Of those keys.
+	resting bool       // A copy was published a moment ago.
+	behind  bool       // The values have changed since.
 }
 
 // recordsPerRest is how many records earn a millisecond between two copies of them all. The changes that
@@ -42,19 +42,17 @@ func (m *Mirror[T]) Get() ([]T, <-chan struct{}) {
 // All is Get without the channel.
 func (m *Mirror[T]) All() []T { return m.current.Load().values }
 
-// publish shows byKey to readers, at once or when the rest ends. It needs m.mu.
+// publish shows the values to readers, at once or when the rest ends. It needs m.mu.
 func (m *Mirror[T]) publish() {
 	if m.behind = m.resting; m.behind {
 		return
 	}
 	next := &reflection[T]{stale: make(chan struct{})}
-	for _, key := range slices.Sorted(maps.Keys(m.byKey)) {
-		next.values = append(next.values, m.byKey[key])
-	}
+	next.values = append(next.values, m.values...)
 	if old := m.current.Swap(next); old != nil {
 		close(old.stale)
 	}
-	if rest := time.Duration(len(m.byKey)/recordsPerRest) * time.Millisecond; rest > 0 {
+	if rest := time.Duration(len(m.keys)/recordsPerRest) * time.Millisecond; rest > 0 {
 		m.resting = true
 		time.AfterFunc(rest, m.endRest)
 	}
@@ -83,13 +81,16 @@ func (m *Mirror[T]) apply(changes []kv.Entry, afresh bool, decode func(kv.Entry)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if afresh {
-		m.byKey = map[string]T{}
+		m.keys, m.values = nil, nil
 	}
 	for i, e := range changes {
-		if e.Revision == 0 {
-			delete(m.byKey, e.Key)
-		} else {
-			m.byKey[e.Key] = values[i]
+		switch at, found := slices.BinarySearch(m.keys, e.Key); {
+		case found && e.Revision == 0:
+			m.keys, m.values = slices.Delete(m.keys, at, at+1), slices.Delete(m.values, at, at+1)
+		case found:
+			m.values[at] = values[i]
+		case e.Revision != 0:
+			m.keys, m.values = slices.Insert(m.keys, at, e.Key), slices.Insert(m.values, at, values[i])
 		}
 	}
 	m.publish()
