@@ -21,6 +21,8 @@ const (
 	listStoresEvery = 5 * time.Minute
 	leastPause      = 100 * time.Millisecond
 	storesAsked     = 5
+	// plentyOfStores is a list that serves even a young node. In a cold start, a thousand nodes would each read hundreds of records eight times.
+	plentyOfStores = 32
 )
 
 // findReplacedMasters asks storage nodes where etcd is, whenever the node cannot follow it. All the masters may have been
@@ -33,7 +35,10 @@ func (n *node) findReplacedMasters(ctx context.Context, reg *registry.Registry, 
 			n.etcdClient.Try(ctx, n.askForEtcd(ctx, stores))
 		} else if !time.Now().Before(due) {
 			if all, err := reg.Stores(ctx); err == nil {
-				stores, due = otherStores(all, n.addr), time.Now().Add(min(time.Since(began), listStoresEvery))
+				stores, due = otherStores(all, n.addr), time.Now().Add(listStoresEvery)
+				if len(stores) < plentyOfStores {
+					due = time.Now().Add(min(time.Since(began), listStoresEvery))
+				}
 			}
 		}
 	}

@@ -224,9 +224,24 @@ func (f *Follower) Run(ctx context.Context) error {
 		if now.proposal != before.proposal {
 			retry = backoff.Backoff{} // The masters are back, and the vote takes milliseconds.
 		}
+		if errors.Is(now.err, errOthersVoting) {
+			f.giveWay(ctx, time.Since(now.began))
+		}
 		_ = retry.Wait(ctx)
 	}
 	return nil
+}
+
+// giveWay rests after a slow check, until the vote may have ended. A thousand nodes that ask again and again are what makes a vote slow.
+func (f *Follower) giveWay(ctx context.Context, took time.Duration) {
+	const slowCheck, restsPerCheck = 20 * time.Millisecond, 8
+	if took > slowCheck {
+		select {
+		case <-f.recheck:
+		case <-time.After(min(restsPerCheck*took, checkEvery)):
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (f *Follower) rest(ctx context.Context, pause time.Duration) {

@@ -14,6 +14,9 @@ import (
 	"github.com/terntables/tern/internal/meta/timeline"
 )
 
+// errOthersVoting is what a node waits for once it has done its part in a vote.
+var errOthersVoting = errors.New("the masters have restarted, and most storage nodes must confirm that their records are up to date")
+
 // consider plays the node's part in the vote on a proposed timeline. It returns what the node is waiting for.
 func (f *Follower) consider(ctx context.Context, s *followerState, masters registry.Identity) error {
 	if s.proposal != masters.Current {
@@ -61,7 +64,7 @@ func (f *Follower) consider(ctx context.Context, s *followerState, masters regis
 	if f.Tallies {
 		return f.tally(ctx, s, masters)
 	}
-	return errors.New("the masters have restarted, and most storage nodes must confirm that their records are up to date")
+	return errOthersVoting
 }
 
 func (f *Follower) tally(ctx context.Context, s *followerState, masters registry.Identity) error {
