@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -116,6 +117,7 @@ func InspectDatabase(path string) (applied uint64, _ error) {
 	if err != nil {
 		return 0, err
 	}
+	readAhead(path)
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: etcd.CallTimeout})
 	if err != nil {
 		return 0, err
@@ -142,6 +144,14 @@ func InspectDatabase(path string) (applied uint64, _ error) {
 		return inspectLeases(tx, h.live)
 	})
 	return applied, err
+}
+
+// readAhead brings a file into the system's cache. After a loss of power, bbolt would fetch it from the disk one page at a time.
+func readAhead(path string) {
+	if file, err := os.Open(path); err == nil {
+		_, _ = io.Copy(io.Discard, file) // Whoever reads it next meets any error.
+		_ = file.Close()
+	}
 }
 
 // Members returns the members that a sound database lists. It may lack the last changes in the log.
