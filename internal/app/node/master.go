@@ -15,6 +15,7 @@ import (
 
 	"github.com/terntables/tern/internal/app/node/bootstrap"
 	"github.com/terntables/tern/internal/app/node/datadir"
+	"github.com/terntables/tern/internal/app/node/tuning"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
@@ -68,6 +69,7 @@ type masterNode struct {
 
 // RunMaster runs a master until ctx ends.
 func RunMaster(ctx context.Context, c MasterConfig) error {
+	tuning.ForMaster()
 	var outdated error
 	return run(ctx, c.Config, func(ctx context.Context, n *node) error {
 		n.mountConsole()

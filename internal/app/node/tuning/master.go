@@ -1,0 +1,35 @@
+package tuning
+
+import (
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+)
+
+// A master's heap is large only while it deals out a million tablets. By default it would then take twice what it holds.
+const (
+	largeMasterHeapBytes = 256 << 20
+	largeMasterGCPercent = 30
+)
+
+// ForMaster sets the runtime up for a master.
+var ForMaster = sync.OnceFunc(func() {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	go func() {
+		live, current := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, defaultGCPercent
+		for range time.Tick(paceEvery) {
+			wanted := defaultGCPercent
+			if metrics.Read(live); live[0].Value.Uint64() > largeMasterHeapBytes {
+				wanted = largeMasterGCPercent
+			}
+			if wanted != current {
+				current = wanted
+				debug.SetGCPercent(current)
+			}
+		}
+	}()
+})
