@@ -245,7 +245,9 @@ func (r *run) coldStart(ctx context.Context) error {
 		stage("is said to be served", &r.result.ColdRecoveredS, restart),
 		stage("has taken a write", &r.result.ColdWrittenS, func(ctx context.Context) error { return r.touch(ctx, devices) }),
 		stage("has answered a read", &r.result.ColdStartS, func(ctx context.Context) error {
-			return parallel.Try(ctx, max(coldProbesAtOnce/r.perWriter(), 1), devices, func(ctx context.Context, device int) error { return r.probe(ctx, r.native(r.rig.Client), device) })
+			return parallel.Try(ctx, max(coldProbesAtOnce/r.perWriter(), 1), devices, func(ctx context.Context, device int) error {
+				return r.probe(ctx, r.native(r.rig.Client), device)
+			})
 		}),
 	}
 	if !r.leads() {
