@@ -530,3 +530,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [676](676-b176-late-expiry-in-large-clusters.md) B176: cells expire late in large clusters, though the clocks are right
 - [677](677-b177-a-pause-under-two-seconds.md) B177: a pause of under 2 s shortens a cell's life, though the server is heard again
 - [683](683-b183-a-late-replay-leaves-a-log-in-doubt.md) B183: a late replay of a journal leaves a log in doubt
+- [686](686-b186-a-late-worker-stalls-a-replay.md) B186: a recovery worker that gets its plan late stalls the replay
+- [687](687-b187-a-large-catalog-is-never-flushed-for-a-trim.md) B187: with a large catalog, a server that has let tablets go cannot trim its log
