@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -145,14 +144,14 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	writing, stop := outlast(ctx, writeGrace)
 	defer stop(nil)
 	var retried atomic.Pointer[error]
-	writer := newWriters(im.watchRetries(writing, &retried), im.Client.Table(im.Table), func(row []byte, err error) {
+	written := newLedger(im.Pipe)
+	defer written.close()
+	writer := newWriters(im.watchRetries(writing, &retried), im.Client.Table(im.Table), written, func(row []byte, err error) {
 		stop(fmt.Errorf("writing row %s: %w", keys.Quote(row), err))
 	})
 	read := &backlog{chunks: make(chan *chunk, readAheadBytes/chunkOverheadBytes), room: semaphore.NewWeighted(readAheadBytes)}
 	go im.readChunks(writing, text, parse, blank, earlier, read)
-	written := newLedger(im.Pipe)
-	defer written.close()
-	err = im.writeChunks(writing, read, writer, earlier, written)
+	err = im.writeChunks(writing, read, writer, earlier)
 	if err = cmp.Or(err, writer.close()); err != nil {
 		err = cmp.Or(context.Cause(writing), err)
 	} else {
@@ -310,7 +309,7 @@ var (
 )
 
 // writeChunks writes nothing until it has passed what the earlier run did, and found it unchanged.
-func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writers, earlier checkpoint, written *ledger) error {
+func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writers, earlier checkpoint) error {
 	now, saved, passed := earlier, earlier, earlier.Bytes == 0
 	var lines int64 // Before the chunk in hand.
 	var order sequence
@@ -357,28 +356,18 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writer
 				return err
 			}
 			recent.separateAll(&c.entries, now, !passed)
-			var entering sync.WaitGroup
-			entering.Go(func() { c.enter(written) })
 			if passed {
-				err = im.write(c, writer, &saved, read.stamps.take(c))
+				err = im.saveStamps(&saved, read.stamps.take(c))
 				now.Expired = im.Expired.Add(expired)
 				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(cells), im.BadLines.Load()
 			}
-			entering.Wait()
-			c.recycle()
+			writer.add(&c.entries, passed && err == nil)
 			passed = c.bytes >= earlier.Bytes
 		}
 		if err != nil {
 			return err
 		}
 	}
-}
-
-func (im *Import) write(c *chunk, writer *writers, saved *checkpoint, stamps []stamp) error {
-	if err := im.saveStamps(saved, stamps); err != nil {
-		return err
-	}
-	return writer.add(&c.entries)
 }
 
 // stopAt writes and records all that came before the chunk at which the input broke off.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/terntables/tern"
 )
@@ -12,48 +13,85 @@ const (
 	// One goroutine copies about 800,000 readings of eight cells a second into a BulkWriter, so an import has several.
 	importWriters = 4
 	writerBytes   = 8 << 20
+	// queuedChunks is how far one of them may fall behind without holding up the others.
+	queuedChunks = 8
 )
 
 // writers each take the rows whose keys hash to them, so that the lines of one row stay in order.
-type writers [importWriters]*tern.BulkWriter
-
-func newWriters(ctx context.Context, table *tern.Table, onFailure func(row []byte, err error)) *writers {
-	var all writers
-	for i := range all {
-		all[i] = table.NewBulkWriter(ctx, tern.BulkOptions{MaxBytes: writerBytes, AtLeastOnce: true, OnFailure: onFailure})
-	}
-	return &all
+// Each has a goroutine, and so has the ledger. One goroutine calls the methods.
+type writers struct {
+	bulk     [importWriters]*tern.BulkWriter
+	failures [importWriters]error // The first of each. Only its goroutine sets it.
+	ledger   *ledger
+	queues   [importWriters + 1]chan func() // The last is the ledger's.
 }
 
-// each uses all the writers at once, and returns one of their errors.
-func (ws *writers) each(use func(share uint64, w *tern.BulkWriter) error) error {
-	var failures [importWriters]error
-	var running sync.WaitGroup
-	for i, w := range ws {
-		running.Go(func() { failures[i] = use(uint64(i), w) })
+func newWriters(ctx context.Context, table *tern.Table, written *ledger, onFailure func(row []byte, err error)) *writers {
+	ws := &writers{ledger: written}
+	for i := range ws.bulk {
+		ws.bulk[i] = table.NewBulkWriter(ctx, tern.BulkOptions{MaxBytes: writerBytes, AtLeastOnce: true, OnFailure: onFailure})
 	}
-	running.Wait()
-	return cmp.Or(failures[:]...)
-}
-
-func (ws *writers) add(e *entries) error {
-	return ws.each(func(share uint64, w *tern.BulkWriter) error {
-		for l := range e.good {
-			if l.row%importWriters != share {
-				continue
+	for i := range ws.queues {
+		ws.queues[i] = make(chan func(), queuedChunks)
+		go func() {
+			for task := range ws.queues[i] {
+				task()
 			}
-			if err := w.Add(l.key, l.mutations...); err != nil {
-				return err
+		}()
+	}
+	return ws
+}
+
+// add enters the good lines in the ledger, writes them unless an earlier run has, and then recycles them. flush reports a failure.
+func (ws *writers) add(e *entries, write bool) {
+	var done atomic.Int32
+	for i, queue := range ws.queues {
+		queue <- func() {
+			if i == importWriters {
+				e.enter(ws.ledger)
+			} else if write && ws.failures[i] == nil {
+				ws.failures[i] = ws.addShare(e, i)
+			}
+			if int(done.Add(1)) == len(ws.queues) {
+				e.recycle()
 			}
 		}
-		return nil
-	})
+	}
 }
 
-func (ws *writers) flush() error {
-	return ws.each(func(_ uint64, w *tern.BulkWriter) error { return w.Flush() })
+func (ws *writers) addShare(e *entries, share int) error {
+	for l := range e.good {
+		if l.row%importWriters != uint64(share) {
+			continue
+		}
+		if err := ws.bulk[share].Add(l.key, l.mutations...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
+
+// each uses all the writers at once, after all that was added, and returns one of their errors.
+func (ws *writers) each(use func(*tern.BulkWriter) error) error {
+	var running sync.WaitGroup
+	running.Add(len(ws.queues))
+	for i, queue := range ws.queues {
+		queue <- func() {
+			defer running.Done()
+			if i < importWriters {
+				ws.failures[i] = cmp.Or(ws.failures[i], use(ws.bulk[i]))
+			}
+		}
+	}
+	running.Wait()
+	return cmp.Or(ws.failures[:]...)
+}
+
+func (ws *writers) flush() error { return ws.each((*tern.BulkWriter).Flush) }
 
 func (ws *writers) close() error {
-	return ws.each(func(_ uint64, w *tern.BulkWriter) error { return w.Close() })
+	for _, queue := range ws.queues {
+		defer close(queue)
+	}
+	return ws.each((*tern.BulkWriter).Close)
 }
