@@ -71,6 +71,9 @@ type dialect struct {
 
 // endsInQuotes reports whether a line ends within a quoted field, given whether it begins in one.
 func (d dialect) endsInQuotes(line []byte, quoted bool) bool {
+	if bytes.IndexByte(line, '"') < 0 {
+		return quoted
+	}
 	if !quoted {
 		line, quoted = bytes.CutPrefix(line, []byte(`"`))
 	}
@@ -93,7 +96,8 @@ func (d dialect) appendFields(fields [][]byte, record []byte) ([][]byte, error) 
 	separator := []byte{d.separator}
 	for more := true; more; {
 		var field, after []byte
-		if rest, quoted := bytes.CutPrefix(record, []byte(`"`)); quoted {
+		if len(record) > 0 && record[0] == '"' {
+			rest := record[1:]
 			end := closingQuote(rest)
 			if end < 0 {
 				return nil, fmt.Errorf("field %d opens a quote that nothing closes", len(fields)+1)
@@ -103,7 +107,11 @@ func (d dialect) appendFields(fields [][]byte, record []byte) ([][]byte, error) 
 			}
 			field = append(rest[:0], bytes.ReplaceAll(rest[:end], []byte(`""`), []byte(`"`))...)
 		} else {
-			field, record, more = bytes.Cut(record, separator)
+			end := 0
+			for end < len(record) && record[end] != d.separator { // Most fields are too short to repay a call.
+				end++
+			}
+			field, record, more = record[:end], record[min(end+1, len(record)):], end < len(record)
 			if field = d.trim(field); len(field) == 0 {
 				field = nil
 			} else if field[0] == '"' {

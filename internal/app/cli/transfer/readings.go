@@ -65,9 +65,10 @@ func jsonReadings(family *schema.Family, escapes Escapes) parser {
 // readingsHeader is the header of a CSV file of ordinary records.
 type readingsHeader struct {
 	*Readings
-	family  *schema.Family
-	dialect dialect
-	names   [][]byte // Nil for a field that has none.
+	family       *schema.Family
+	dialect      dialect
+	names        [][]byte  // Nil for a field that has none.
+	beginsNoName [256]bool // Set for the digits and signs with which none begins.
 }
 
 // readHeader takes the first line that names all the fields that the mapping needs.
@@ -174,6 +175,9 @@ func (h *readingsHeader) mayHaveTime(fields [][]byte) bool {
 
 // nameColumns makes the names the same however a spreadsheet or a database has capitalised them.
 func (h *readingsHeader) nameColumns(note func(string)) error {
+	for _, c := range []byte("0123456789+-") {
+		h.beginsNoName[c] = !slices.ContainsFunc(h.names, func(n []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(n), []byte{c}) })
+	}
 	var example []byte
 	for i, name := range h.names {
 		if name = bytes.TrimSpace(name); !h.KeepCase && !bytes.Equal(name, bytes.ToLower(name)) {
@@ -239,6 +243,15 @@ func (h *readingsHeader) checkFields(fields [][]byte) error {
 
 // isHeader reports whether a record has the name of a field that the mapping needs, and another of the header's names.
 func (h *readingsHeader) isHeader(fields [][]byte) bool {
+	words := 0
+	for _, f := range fields {
+		if len(f) > 0 && !h.beginsNoName[f[0]] {
+			words++
+		}
+	}
+	if words < 2 {
+		return false // As nearly every line does.
+	}
 	if !slices.ContainsFunc(h.Mapping.Required(), func(name string) bool { return hasName(fields, []byte(name)) }) {
 		return false
 	}

@@ -16,6 +16,9 @@ import (
 // maxRecordBytes has room for a full line and then the largest cell, at five bytes for each.
 const maxRecordBytes = 6 * cell.MaxValueBytes
 
+// shortLineBytes bounds the guess at how many records a chunk has.
+const shortLineBytes = 32
+
 // signalDelay is how long a signal may take to arrive here, after it has ended the producer of a pipe.
 const signalDelay = 200 * time.Millisecond
 
@@ -65,6 +68,9 @@ func (c *cutter) cut(enough int) (text []byte, records []record, _ error) {
 	for size == 0 || size < enough {
 		end, found := c.nextEnd(size)
 		if found {
+			if size == 0 { // The others are probably like it.
+				records = make([]record, 0, min(enough, len(c.pending))/max(end, shortLineBytes)*5/4+1)
+			}
 			records = c.appendRecord(records, size, end)
 			size = end
 			continue

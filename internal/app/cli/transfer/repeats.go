@@ -74,14 +74,17 @@ func (b *ledger) close() {
 }
 
 func (b *ledger) add(l *line) {
-	for _, c := range l.prints {
+	var version uint64 // A hash of the row and the timestamp, which most lines have once.
+	for i, c := range l.prints {
 		if b.found.WhyUnchecked != nil {
 			b.found.Unchecked++
 			continue
 		}
-		id := [...]uint64{l.row, c.column, uint64(c.timestamp)}
-		part := &b.parts[(id[0]+id[1]+id[2])*0x9e3779b97f4a7c15>>56%ledgerParts] // Fibonacci hashing.
-		part.held = binary.LittleEndian.AppendUint64(part.held, maphash.Comparable(b.seed, id))
+		if i == 0 || c.timestamp != l.prints[i-1].timestamp {
+			version = maphash.Comparable(b.seed, l.row^maphash.Comparable(b.seed, c.timestamp))
+		}
+		part := &b.parts[(l.row+c.column+uint64(c.timestamp))*0x9e3779b97f4a7c15>>56%ledgerParts] // Fibonacci hashing.
+		part.held = binary.LittleEndian.AppendUint64(part.held, version^c.column)
 		part.held = binary.LittleEndian.AppendUint64(part.held, uint64(l.first)<<valueBits|c.value>>(64-valueBits))
 		if len(part.held) < ledgerBlockBytes {
 			continue
