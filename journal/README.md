@@ -283,6 +283,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [905](905-a-short-pause-is-a-step.md) A short pause is a step that delays its cells by its length
 - [906](906-lost-hearings-have-no-small-fix.md) Lost hearings have no small fix
 - [920](920-storage-nodes-keep-a-copy-of-the-time.md) Storage nodes keep a copy of the time before cells expire by it
+- [921](921-a-pause-that-nobody-hears-of.md) A short pause that nobody hears of is a limit
 - [922](922-commands-ask-the-cluster-what-has-expired.md) Commands ask the cluster what has expired
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
