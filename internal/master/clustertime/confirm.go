@@ -60,7 +60,8 @@ func (s *Service) expire(ctx context.Context) error {
 	defer cancel()
 	for r := s.Record(); r.Last(clock.Move) > r.Last(clock.Known) || r.Run-r.Heard > maxSilence; r = s.Record() {
 		if backoff.Sleep(waiting, publishEvery/hurry) != nil {
-			return errs.New(errs.Precondition, "the time is confirmed, but nothing was deleted: some server has neither heard of it nor been fenced; see tern status")
+			return errs.New(errs.Precondition, "the time is confirmed, but nothing was deleted: "+
+				"some server has neither heard of it nor been fenced, or most storage nodes cannot write; see tern status")
 		}
 	}
 	return lead.Halfway(s.publishIf(ctx, func() bool {
