@@ -260,6 +260,11 @@ var mutants = []mutant{
 		[]string{"TestAShortPauseOfAServerShortensNoCellsLife"},
 	},
 	{
+		"expire cells by a record that no storage node has", "internal/storage/files/timecopy.go",
+		"min(next.Heard, max(old.Heard, t.heard))", "next.Heard",
+		[]string{"TestNoCellExpiresByAHearingThatNoStorageNodeHas"},
+	},
+	{
 		"forget a server's silence", "internal/base/clock/record.go",
 		"s.Kind == Silence && s.Run >= start", "false",
 		[]string{"TestAShortPauseOfAServerShortensNoCellsLife"},
