@@ -83,6 +83,11 @@ type chunk struct {
 	err error // The text cannot be read on.
 }
 
+// contradicts reports whether the chunk reaches the end of an earlier run, and the text is not the same up to there.
+func (c *chunk) contradicts(earlier checkpoint) bool {
+	return c.bytes >= earlier.Bytes && (c.bytes != earlier.Bytes || c.crc != earlier.CRC)
+}
+
 // job is what a run that resumes must repeat.
 func (im *Import) job() string {
 	job := fmt.Sprintf("import %s to %s, literal %t, timestamp %d", im.Format, im.Table, im.Escapes == Literal, im.Timestamp)
@@ -341,7 +346,7 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writer
 			if c.err != nil {
 				return c.err
 			}
-			if !passed && c.bytes >= earlier.Bytes && (c.bytes != earlier.Bytes || c.crc != earlier.CRC) {
+			if !passed && c.contradicts(earlier) {
 				return errChanged
 			}
 			if passed && c.tooOld != nil {
