@@ -33,13 +33,14 @@ import (
 )
 
 var (
-	tablets    = flag.Int("tablets", 120_000, "for BenchmarkFullRows")
-	servers    = flag.Int("servers", 12, "for BenchmarkFullRows")
-	megabytes  = flag.String("megabytes", "2000,20000", "the tables' sizes, for BenchmarkTableSize")
-	rate       = flag.Int("rate", 1_000_000, "readings a second, for BenchmarkFleet")
-	seconds    = flag.Int("seconds", 1800, "for BenchmarkFleet")
-	fleetFlags = flag.String("fleet", "", "more flags for tern bench fleet")
-	serverCPUs = flag.String("server-cpus", "", "the cores of the nodes")
+	tablets     = flag.Int("tablets", 120_000, "for BenchmarkFullRows")
+	servers     = flag.Int("servers", 12, "for BenchmarkFullRows")
+	megabytes   = flag.String("megabytes", "2000,20000", "the tables' sizes, for BenchmarkTableSize")
+	rate        = flag.Int("rate", 1_000_000, "readings a second, for BenchmarkFleet")
+	seconds     = flag.Int("seconds", 1800, "for BenchmarkFleet")
+	fleetFlags  = flag.String("fleet", "", "more flags for tern bench fleet")
+	serverFlags = flag.String("server-flags", "", "more flags for each table server")
+	serverCPUs  = flag.String("server-cpus", "", "the cores of the nodes")
 )
 
 const day = 24 * time.Hour
@@ -70,7 +71,7 @@ func farBucket(b *testing.B) *s3test.Server {
 
 // up starts a cluster, from a copy unless that URL is empty.
 func up(b *testing.B, servers int, from string) *site {
-	o := local.Options{Binary: testkit.Program(b), Dir: b.TempDir(), Servers: servers, CPUs: *serverCPUs}
+	o := local.Options{Binary: testkit.Program(b), Dir: b.TempDir(), Servers: servers, CPUs: *serverCPUs, ServerArgs: strings.Fields(*serverFlags)}
 	o.From.URL = from
 	s := &site{Cluster: must(local.Start(b.Context(), o)), b: b}
 	b.Cleanup(s.Stop)
