@@ -118,6 +118,11 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 				return nil, err
 			}
 		}
+		if string(method) == string(wire.CreateTable) {
+			if err := l.offsite.AwaitFoundingTables(ctx); err != nil {
+				return nil, err
+			}
+		}
 		if carrier := late.CarrierOf(request); carrier != nil {
 			received, err := m.late.Receive(ctx, carrier.Validity)
 			if err != nil {

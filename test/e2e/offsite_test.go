@@ -5,10 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/storage/s3/s3test"
 )
 
@@ -134,4 +136,48 @@ func TestOffsiteCommands(t *testing.T) {
 	c.run("offsite restore t latest --before %s", time.Now().UTC().Format(time.RFC3339Nano))
 	equal(t, "the table after a collection", c.run("scan latest"), c.run("scan t"))
 	requireNoSecret(t, withSecret.Stderr.String()+c.run("offsite status")+c.run("status --json"), filepath.Join(c.dir, "logs"))
+}
+
+// Both clusters have TLS, and keep their sorted files in a bucket. The new one is started by hand, as one on several machines is.
+func TestInitFoundsASecureClusterFromAnOffsiteCopy(t *testing.T) {
+	t.Parallel()
+	bucket := s3test.Start(t)
+	old := upWith(t, s3test.Env(), t.TempDir(), "--servers", "1", "--secure", "--bucket", bucket.URL+"/near")
+	old.run("instance add fleet")
+	old.run("table create t f")
+	old.run("put t a f:q=flushed")
+	old.run("flush t")
+	old.run("put t z f:q=logged")
+	old.run("offsite start %s/far", bucket.URL)
+	old.run("offsite sync")
+	want, url := old.run("scan t"), old.offsite().URL
+	old.up.stops(os.Interrupt)
+	must(t, os.RemoveAll(filepath.Join(bucket.Dir, "near")))
+
+	master, certs := testkit.Addr(t), filepath.Join(old.dir, "certs")
+	run := func(args ...string) *process {
+		return start(t, t.TempDir(), s3test.Env(), slices.Concat([]string{binary(t)}, args, []string{"--certs", filepath.Join(certs, "localhost")})...)
+	}
+	node := func(role, name string, args ...string) {
+		run(append([]string{role, "--name", name, "--listen", testkit.Addr(t), "--http", testkit.Addr(t)}, args...)...)
+	}
+	etcd := testkit.Addr(t)
+	run("master", "--name", "m", "--dir", "data", "--listen", master, "--http", testkit.Addr(t), "--bucket", bucket.URL+"/new",
+		"--etcd-listen", etcd, "--peer-listen", testkit.Addr(t))
+	for _, name := range []string{"a", "b", "c"} {
+		node("store", name, "--etcd", etcd, "--dir", "data", "--domain", name)
+	}
+	node("server", "s", "--etcd", etcd, "--bigtable", testkit.Addr(t))
+	run("init", "--masters", master, "--from", url+"x").fails("no cluster has been founded")
+	contains(t, "init", run("init", "--masters", master, "--from", url, "--adopt-instances").succeeds(), "Restored 1 tablet", "fleet, tern-", "this one does too")
+
+	withOldToken := func(command string) *process {
+		return tern(t, append(strings.Fields(command), "--masters", master, "--ca", filepath.Join(certs, "ca.crt"), "--token-file", filepath.Join(old.dir, "admin.token"))...)
+	}
+	equal(t, "the table", withOldToken("scan t").succeeds(), want)
+	contains(t, "the instances", withOldToken("instance list").succeeds(), "fleet")
+	eventually(t, "the old copy is released", func() bool { return withOldToken("offsite release").exitCode() == 0 })
+	must(t, os.RemoveAll(filepath.Join(bucket.Dir, "far")))
+	withOldToken("check --wait 60s").succeeds()
+	equal(t, "the table without the old copy", withOldToken("scan t").succeeds(), want)
 }

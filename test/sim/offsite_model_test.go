@@ -39,14 +39,17 @@ func simulateSites(t *testing.T, s setting, o tern.OffsiteSettings, scenario fun
 	s.bucket = world.NewBucket()
 	simulate(t, s, func(tr *trial) {
 		all := &sites{trial: tr, recorded: tr.newRecorded()}
-		defer func() { // Or each would run through the hour that another waits at its end.
-			for _, site := range append(all.others, tr) {
-				site.destroy()
-			}
-		}()
+		defer all.destroyAll()
 		all.url = tr.startCopy(o)
 		scenario(all)
 	})
+}
+
+// destroyAll must end a test. Otherwise each site would run through the hour that another waits at its end.
+func (s *sites) destroyAll() {
+	for _, site := range append(s.others, s.trial) {
+		site.destroy()
+	}
 }
 
 // onRequest takes a point only when it is asked for one.

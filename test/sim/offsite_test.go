@@ -96,6 +96,11 @@ func runOffsiteSchedule(t *testing.T, seed uint64, happened *tally) {
 		check := func(b *world.Bucket, name offsite.PointName) {
 			site := s.restore(b, offsite.Choice{URL: s.url, Before: name.Ended + 1})
 			s.recorded.require(site, recordedTable, site.offsiteStatus().Restore.Point)
+			if r.IntN(4) == 0 {
+				site.awaitFetched()
+				s.recorded.require(site, recordedTable, site.offsiteStatus().Restore.Point)
+				happened.add("points read again when they had been fetched", 1)
+			}
 			site.destroy()
 		}
 		for _, name := range pointsIn(s.bucket, s.url) {
@@ -694,5 +699,36 @@ func TestAClusterThatFindsAnothersPointNeitherShipsNorCollects(t *testing.T) {
 			t.Errorf("the copy has moved to %s", url)
 		}
 		s.requireNewest(s.syncCopy())
+	})
+}
+
+func TestNoProgramTakesTheNameOfATableThatIsBeingRestored(t *testing.T) {
+	t.Parallel()
+	simulateSites(t, calm(), onRequest, func(s *sites) {
+		s.recorded.writeAll(s.trial)
+		point := s.syncCopy()
+		s.destroy()
+		time.AfterFunc(10*time.Second, s.bucket.Fail(failing(world.BucketHangs)))
+		site := s.found(s.bucket, offsite.Choice{URL: s.url}, 0)
+		err := site.admin.CreateTable(site.within(serviceLimit), tern.Schema{Name: recordedTable, Families: []tern.Family{{Name: "f"}}})
+		if !errors.Is(err, tern.ErrExists) {
+			t.Fatalf("making the table says: %v", err)
+		}
+		s.recorded.require(site, recordedTable, point)
+	})
+}
+
+func TestPointsGoOnAfterAnAcceptedLossOfTheCatalogsLog(t *testing.T) {
+	o := calm()
+	o.bucket = world.NewBucket()
+	var url string
+	onLostCommitsIn(t, o, func(st *stage) { url = st.startCopy(shortHistory) }, moveNotes, func(st *stage, accept func()) {
+		s := &sites{trial: st.trial, url: url}
+		defer s.destroyAll()
+		accept()
+		st.eventually(serviceLimit, func(ctx context.Context) error { return put(ctx, st.admin, "a2", "after") })
+		time.Sleep(10 * time.Second) // For the collector.
+		s.syncCopy()
+		s.restore(o.bucket, offsite.Choice{URL: url}).requireKeys(notes, "a, a2, c")
 	})
 }

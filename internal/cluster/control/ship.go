@@ -17,11 +17,11 @@ type ShipRequest struct {
 	URL        string
 	Generation uint64 // As in registry.Offsite.
 	Settings   wire.OffsiteSettings
-	Round      uint64 // Random.
-	Heard      int    // How many of the server's parts of this round the caller has.
+	Round      uint64           // Random.
+	Heard      []offsite.Object // The server's parts of this round that the caller has.
 }
 
-// ShipReply has the later parts. Each has every write to its keys that was acknowledged before the round's first call.
+// ShipReply has the other parts. Each has every write to its keys that was acknowledged before the round's first call.
 type ShipReply struct {
 	Parts []ShippedPart
 	Error *errs.Error // Why some tablets were left out, if it is known.

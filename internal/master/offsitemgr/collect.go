@@ -72,6 +72,8 @@ func (m *Manager) collect(ctx context.Context, record registry.Offsite) error {
 	if err != nil {
 		return err
 	}
+	// This comes first, since the pin of a restore that came too late cannot be read through, and would stop every sweep.
+	released := m.releaseOwnSources(ctx)
 	settings := m.lastRecord().Settings // The search may have taken long.
 	for _, list := range slices.Backward(own) {
 		if m.run()-list.Run < settings.History.Microseconds() {
@@ -85,7 +87,7 @@ func (m *Manager) collect(ctx context.Context, record registry.Offsite) error {
 		}
 		break
 	}
-	return m.releaseOwnSources(ctx)
+	return released
 }
 
 // findGarbage is steps 1 to 4. It also finds the objects that the folder has lost.

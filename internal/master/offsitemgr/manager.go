@@ -55,6 +55,9 @@ type Manager struct {
 	importing *semaphore.Weighted // Of one, held while sources are added or released.
 	roundDue  notify.Signal
 	roundEnd  notify.Broadcast
+	// founded ends once the cluster is known to lack none of the tables that it was founded with.
+	founded    context.Context
+	setFounded context.CancelFunc
 
 	mu             sync.Mutex // Guards the fields below.
 	record         registry.Offsite
@@ -68,6 +71,7 @@ type Manager struct {
 // Start works for the rest of the term.
 func Start(term *lead.Term, c Config) *Manager {
 	m := &Manager{Term: term, Config: c, changing: semaphore.NewWeighted(1), importing: semaphore.NewWeighted(1), roundDue: notify.NewSignal()}
+	m.founded, m.setFounded = context.WithCancel(context.Background())
 	m.Go(func() {
 		_ = backoff.Until(m.Ctx, func() error {
 			record, err := m.readRecord(m.Ctx)
@@ -76,8 +80,8 @@ func Start(term *lead.Term, c Config) *Manager {
 			}
 			return err
 		})
-		m.finishFounding()
 	})
+	m.Go(m.finishFounding)
 	return m
 }
 

@@ -49,6 +49,22 @@ func (m *Manager) finishFounding() {
 		m.locked(func() { m.restoreFailure = err })
 		_ = backoff.Sleep(m.Ctx, pause)
 	}
+	if m.Ctx.Err() == nil {
+		m.setFounded()
+	}
+}
+
+// AwaitFoundingTables fails with errs.Busy while the restore of a founding has yet to make its tables.
+// A program that makes its table if that is missing would take the name, and find no rows.
+func (m *Manager) AwaitFoundingTables(ctx context.Context) error {
+	const timeout = 2 * time.Second
+	select {
+	case <-m.founded.Done():
+		return nil
+	case <-ctx.Done():
+	case <-time.After(timeout):
+	}
+	return errs.New(errs.Busy, "no table can be made until any restore from an off-site copy has made its own: tern offsite status says more")
 }
 
 func (m *Manager) restoreCluster(ctx context.Context, source registry.Source) error {
@@ -75,6 +91,7 @@ func (m *Manager) restoreCluster(ctx context.Context, source registry.Source) er
 	if err := in.makeTables(ctx, lacking, lacking); err != nil {
 		return err
 	}
+	m.setFounded()
 	m.locked(func() { m.restoreFailure = nil })
 	if err := m.awaitServed(ctx, source.Volume); err != nil {
 		return err

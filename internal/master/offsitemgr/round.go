@@ -274,7 +274,10 @@ func (r *round) ask(ctx context.Context, calls *sync.WaitGroup, server *servermg
 	}
 	r.servers[server.Incarnation], a.asking = a, true
 	r.open++
-	request := control.ShipRequest{URL: r.record.URL, Generation: r.record.Generation, Settings: r.record.Settings, Round: r.id, Heard: len(a.parts)}
+	request := control.ShipRequest{URL: r.record.URL, Generation: r.record.Generation, Settings: r.record.Settings, Round: r.id}
+	for _, part := range a.parts {
+		request.Heard = append(request.Heard, part.Object)
+	}
 	calls.Go(func() {
 		reply, err := servermgr.Ask(ctx, r.Servers, server.Incarnation, control.Ship, request)
 		r.mu.Lock()

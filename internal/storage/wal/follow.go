@@ -20,7 +20,8 @@ type Cursor struct {
 }
 
 // durableAfter returns the segments that have durable records after a position. The open one is described as if it were closed now.
-func (w *Writer) durableAfter(position ids.Position) (segments []Segment) {
+// It also returns the last position that has been trimmed.
+func (w *Writer) durableAfter(position ids.Position) (segments []Segment, trimmed ids.Position) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, closed := range w.closed {
@@ -28,7 +29,9 @@ func (w *Writer) durableAfter(position ids.Position) (segments []Segment) {
 	}
 	open := w.open[0].record
 	open.Last, open.Bytes = w.synced(), w.open[0].durableBytes
-	return slices.DeleteFunc(append(segments, open), func(s Segment) bool { return s.Last <= position || s.Last < s.First })
+	segments = append(segments, open)
+	trimmed = segments[0].First - 1
+	return slices.DeleteFunc(segments, func(s Segment) bool { return s.Last <= position || s.Last < s.First }), trimmed
 }
 
 // offsetIn returns where the records after c begin in a segment.
@@ -41,15 +44,9 @@ func (c Cursor) offsetIn(seg Segment) (first ids.Position, offset int64) {
 
 // Unread returns how many durable bytes follow a cursor. If the records just after it have been trimmed, it also moves the cursor past them.
 func (w *Writer) Unread(c Cursor) (_ Cursor, bytes int64) {
-	segments := w.durableAfter(c.After)
-	if len(segments) == 0 {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		if first := w.open[0].record.First; len(w.closed) == 0 && first > c.After+1 {
-			c = Cursor{After: first - 1}
-		}
-	} else if first := segments[0].First; first > c.After+1 {
-		c = Cursor{After: first - 1}
+	segments, trimmed := w.durableAfter(c.After)
+	if trimmed > c.After {
+		c = Cursor{After: trimmed}
 	}
 	for _, seg := range segments {
 		_, offset := c.offsetIn(seg)
@@ -63,7 +60,8 @@ var errEnough = errors.New("the reader wants no more")
 // Follow reads the durable records after a cursor back from the storage nodes, until each returns false. A record is valid only
 // during the call. Follow returns the cursor after the last record that it gave, and fails if it meets one that has been trimmed.
 func (w *Writer) Follow(ctx context.Context, c Cursor, each func(record []byte) (more bool)) (Cursor, error) {
-	for _, seg := range w.durableAfter(c.After) {
+	segments, _ := w.durableAfter(c.After)
+	for _, seg := range segments {
 		if seg.First > c.After+1 {
 			return c, errs.New(errs.Busy, "log %v has been trimmed past record %d", w.config.Log, c.After+1)
 		}

@@ -61,7 +61,8 @@ func (s *session) ship(ctx context.Context, request *control.ShipRequest) *contr
 		s.round = round{id: request.Round, covered: map[tabletID]bool{}}
 	}
 	err := s.shipPart(ctx)
-	return &control.ShipReply{Parts: s.round.parts[min(max(request.Heard, 0), len(s.round.parts)):], Error: errs.From(err)}
+	unheard := slices.DeleteFunc(slices.Clone(s.round.parts), func(p control.ShippedPart) bool { return slices.Contains(request.Heard, p.Object) })
+	return &control.ShipReply{Parts: unheard, Error: errs.From(err)}
 }
 
 // shipPart adds a part to the round, with the served tablets that the round lacks. It fails if it leaves one out.

@@ -3,7 +3,6 @@ package maintenance
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -142,9 +141,7 @@ func (f *fetcher) copyNext(ctx context.Context, t *Tablet, out *Output) (done ta
 		return done, err
 	}
 	if done, err = view.Copy(ctx, i, file); err != nil {
-		slice := &view.Contents().Slices[i]
-		f.failed.Store(slice.Section, true)
-		return done, fmt.Errorf("the keys %v: %w", slice.Range, err)
+		f.failed.Store(view.Contents().Slices[i].Section, true)
 	}
-	return done, nil
+	return done, err
 }
