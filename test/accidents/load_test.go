@@ -23,11 +23,12 @@ const (
 
 // load writes new rows to a table through one long-lived client, and reads acknowledged ones back.
 type load struct {
-	c       *cluster
-	table   *tern.Table
-	name    string
-	cancel  context.CancelFunc
-	running sync.WaitGroup
+	timestamp tern.Timestamp
+	c         *cluster
+	table     *tern.Table
+	name      string
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
 
 	mu    sync.Mutex // Guards the fields below.
 	acked []int
@@ -37,11 +38,17 @@ type load struct {
 // startLoad creates a table, and returns once a write to it has been acknowledged.
 func (c *cluster) startLoad(table string) *load {
 	c.t.Helper()
+	return c.startLoadAs(c.ctx, table, tern.ServerTime)
+}
+
+// startLoadAs is startLoad for a client that connects under some context, and gives its puts some timestamp.
+func (c *cluster) startLoadAs(connecting context.Context, table string, timestamp tern.Timestamp) *load {
+	c.t.Helper()
 	c.createTable(table, "f", "--cut", rowKey(2), "--cut", rowKey(3))
-	client, err := tern.Connect(c.ctx, strings.Split(c.locator[1], ",")...)
+	client, err := tern.Connect(connecting, strings.Split(c.locator[1], ",")...)
 	c.must("connecting", err)
 	ctx, cancel := context.WithCancel(c.ctx)
-	l := &load{c: c, table: client.Table(table), name: table, cancel: cancel}
+	l := &load{c: c, table: client.Table(table), name: table, timestamp: timestamp, cancel: cancel}
 	c.t.Cleanup(func() {
 		cancel()
 		l.running.Wait()
@@ -63,7 +70,7 @@ func (c *cluster) startLoad(table string) *load {
 func (l *load) write(ctx context.Context, n int) {
 	ctx, cancel := context.WithTimeout(ctx, loadLimit)
 	defer cancel()
-	err := l.table.Put(ctx, []byte(rowKey(n)), "f", []byte("q"), []byte(rowValue(n)))
+	err := l.table.Apply(ctx, []byte(rowKey(n)), tern.Put("f", []byte("q"), l.timestamp, []byte(rowValue(n))))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err == nil {

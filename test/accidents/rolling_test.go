@@ -3,8 +3,11 @@ package accidents
 import (
 	"bytes"
 	"errors"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,6 +15,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/client"
 )
 
 func journalsOf(c *cluster) []string {
@@ -37,13 +41,36 @@ func mustReachVersion4(c *cluster, stores int) {
 	}))
 }
 
+// startRelayedLoad is startLoad for a client that relays even single puts, if it can.
+func (c *cluster) startRelayedLoad(table string) *load {
+	return c.startLoadAs(client.WithRelayWidth(c.ctx, 1), table, 1000)
+}
+
+// mustCount returns once a counter is above zero on some server.
+func mustCount(c *cluster, metric string) {
+	c.t.Helper()
+	c.must("waiting for "+metric, c.within(timeout, func() error {
+		for _, node := range []string{"server1", "server2"} {
+			response, err := (&http.Client{Timeout: timeout}).Get("http://" + c.addr(node, "--http") + "/metrics")
+			if err != nil {
+				return err
+			}
+			text, err := io.ReadAll(response.Body)
+			if _ = response.Body.Close(); err != nil || regexp.MustCompile(`(?m)^`+metric+`\S* [1-9]`).Match(text) {
+				return err
+			}
+		}
+		return errors.New("no server has counted any")
+	}))
+}
+
 // The load's client is this program's, so it also meets servers that lack the calls of version 4.
 func TestVersion3RollsToThisProgramUnderLoad(t *testing.T) {
 	t.Parallel()
 	earlier, current := testkit.EarlierProgram(t, testkit.RollingCommit), currentBinary(t)
 	c := newCluster(t, setup{masters: 3, servers: 2, binary: earlier})
 	c.fill("t")
-	load := c.startLoad("busy")
+	load, relayed := c.startLoad("busy"), c.startRelayedLoad("wide")
 	restart := func(program string, end func(...string), nodes ...string) {
 		for _, node := range nodes {
 			end(node)
@@ -52,6 +79,7 @@ func TestVersion3RollsToThisProgramUnderLoad(t *testing.T) {
 			c.binary = earlier // Its commands keep working.
 			c.mustServe()
 			load.mustProgress()
+			relayed.mustProgress()
 		}
 	}
 	last := len(c.members) - 1
@@ -60,14 +88,17 @@ func TestVersion3RollsToThisProgramUnderLoad(t *testing.T) {
 	if found := journalsOf(c); len(found) > 0 {
 		t.Fatalf("%s is still of version 3, which cannot read %q", c.members[0], found)
 	}
+	mustCount(c, "tern_relay_rows_total")
 	restart(earlier, c.crash, "store1", c.members[last])
 	restart(current, c.crash, "store1", c.members[last], c.members[0])
 	mustReachVersion4(c, 3)
+	mustCount(c, "tern_relay_carried_records_total")
 	c.mustServe()
 
 	c.binary = current
 	c.crash(c.members...)
 	load.stop()
+	relayed.stop()
 	c.start(c.members...)
 	c.mustSurvive()
 }
