@@ -63,10 +63,12 @@ func (w *write) chooseRelays() (relayed int) {
 	if len(w.small) == 0 || !isWide(w.small) {
 		return 0
 	}
-	w.wide, w.veryWide = true, w.veryWide || max(len(w.small), w.options.Width) >= veryWide*relays.width
+	if w.wide = true; w.insistsUntil.IsZero() && max(len(w.small), w.options.Width) >= veryWide*relays.width {
+		w.insistsUntil = time.Now().Add(relayWait)
+	}
 	relays.choose(w.ctx, w.small)
 	deadline, bounded := w.ctx.Deadline()
-	insists := w.veryWide && (!bounded || time.Until(deadline) > time.Second)
+	insists := time.Now().Before(w.insistsUntil) && (!bounded || time.Until(deadline) > time.Second)
 	for _, p := range w.small {
 		p.via.insists = insists
 	}

@@ -23,9 +23,9 @@ const (
 	// learnTimeout is how long a write waits for the groups, or for a relay's readings, before it goes direct.
 	learnTimeout = 200 * time.Millisecond
 	// A write of veryWide times the least width costs so much by the direct way that, if all writers took that for a
-	// slow moment, the cluster would stay slow. So it waits up to relayWait for a relay, and memberWait for that to reach an owner.
-	veryWide              = 3
-	relayWait, memberWait = 5 * time.Second, 600 * time.Millisecond
+	// slow moment, the cluster would stay slow. So it waits up to relayWait for a relay, unless memberMisses readings lack just that owner.
+	veryWide                = 3
+	relayWait, memberMisses = 5 * time.Second, 3
 	// Readings that take longer than promptRead are of no use, since relayed attempts would run out on their way.
 	// They are asked for up to slowReads times, each within readTimeout, and meanwhile from the next of the group's first candidates.
 	promptRead, readTimeout = 300 * time.Millisecond, 2 * time.Second
@@ -79,14 +79,14 @@ type group struct {
 	failed  string         // The last relay that failed a write, until it has been passed over once.
 	refused bool           // Some share has not been applied since the readings were asked for.
 	reading backgroundQuery
-	lacking absence // Of a relay with usable readings.
+	lacking absence // Of a relay, or of its next readings.
 }
 
 type member struct {
-	group   *group
-	sender  *late.Sender
-	heard   *late.Heard // Nil if the relay gave none.
-	lacking absence     // Of that.
+	group  *group
+	sender *late.Sender
+	heard  *late.Heard // Nil if the relay gave none.
+	misses int         // The readings in a row that have lacked it.
 }
 
 // absence is the time for which writes have wanted something in vain. The zero value means that they have not.
@@ -177,7 +177,7 @@ func (r *relays) assign(parts []*part, now time.Time) (answered []<-chan struct{
 			await(&g.reading)
 			p.via.soon = g.lacking.shorter(relayWait, now)
 		case m.heard == nil:
-			p.via.soon = m.lacking.shorter(memberWait, now)
+			p.via.soon = m.misses < memberMisses && g.lacking.shorter(relayWait, now)
 		case m.sender.Settled():
 			p.via = via{relay: g.relay, heard: m.heard, sender: m.sender.ID()}
 		}
@@ -195,7 +195,7 @@ func (g *group) pauseFor(m *member, now time.Time) time.Duration {
 	switch {
 	case g.failed != "":
 		return 0
-	case g.refused || now.Sub(m.lacking.since) < memberWait || now.Sub(g.lacking.since) < relayWait:
+	case g.refused || now.Sub(g.lacking.since) < relayWait:
 		return refusedEvery
 	case m.heard == nil || g.reading.failed || g.relay == nil || g.relay.Addr != g.addrs[0]:
 		return retryEvery
@@ -317,8 +317,9 @@ func (r *relays) install(g *group, addr string, members []wire.Member) bool {
 		return false
 	}
 	for i := range g.members {
-		if g.members[i].heard = heard[i]; heard[i] != nil {
-			g.members[i].lacking = absence{}
+		m := &g.members[i]
+		if m.heard, m.misses = heard[i], m.misses+1; m.heard != nil {
+			m.misses = 0
 		}
 	}
 	g.relay, g.lacking = r.client.directory.ServerAt(addr), absence{}

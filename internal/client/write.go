@@ -141,9 +141,10 @@ type write struct {
 	refusal  error   // Why entries are pending, if they were refused: the one that asks for the longest wait.
 	busy     error   // The latest refusal by a server that had too much to do.
 	wide     bool    // An attempt has had enough small parts for relays. Those that are sent again may then be few.
-	veryWide bool    // The same, for that constant.
 	retry    retry
 	failures []error // Nil until there is one.
+
+	insistsUntil time.Time // Zero unless it is veryWide.
 
 	mu       sync.Mutex // Guards the two fields below.
 	queued   int        // Parts that are waiting or in calls.
@@ -171,7 +172,7 @@ var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Ser
 func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
 	w.refusal, w.busy, w.retry, w.failures = nil, nil, retry{}, nil
-	w.options, w.acknowledged, w.wide, w.veryWide = WriteOptions{}, nil, false, false
+	w.options, w.acknowledged, w.wide, w.insistsUntil = WriteOptions{}, nil, false, time.Time{}
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
 	}
@@ -446,8 +447,13 @@ func (w *write) newPart(to destination) *part {
 func (w *write) settle(p *part) {
 	if again := p.err == errRelayAgain; again || p.err == errNotRelayed { //nolint:errorlint // They are never wrapped.
 		for _, e := range p.entries {
-			if e.relayed++; !again {
+			switch {
+			case !again:
 				e.relayed = relayAttempts
+			case p.via.insists && e.relayed == relayAttempts-1:
+				w.refusal = longer(w.refusal, errRelayLater)
+			default:
+				e.relayed++
 			}
 			w.pending = append(w.pending, e)
 		}
