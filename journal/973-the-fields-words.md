@@ -26,4 +26,4 @@ Each keeps its own vocabulary of faults above that: `test/accidents` must know T
 
 ## Wrong guess
 
-That a test of the mutants' patterns would show every mutant that the renaming had broken. It checks only the text that is replaced. One replacement no longer compiled, which only building it showed.
+That a test of the mutants' patterns would show every mutant that the renaming had broken. It checks only the text that is replaced. Two replacements no longer compiled, which only building them showed.

@@ -226,7 +226,7 @@ var mutants = []mutant{
 	},
 	{
 		"add to a sum without locking its row", "internal/tabletserver/tabletgroup/txn.go",
-		"Row: string(row)}", "Row: string(row) + string(rune(l.Log.Last()%2))}",
+		"Row: string(row)}", "Row: string(row) + string(rune(tg.Log.Last()%2))}",
 		[]string{"TestTheVaultThroughSchedules"},
 	},
 	{
