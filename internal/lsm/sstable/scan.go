@@ -52,11 +52,12 @@ type ReadStats struct {
 // Scan returns a cursor over the cells of s whose rows are in r. Nothing is read
 // before its first Next. The blocks of its spans have only their rows loaded.
 func (c *Cache) Scan(ctx context.Context, s Section, r keys.Range, o ScanOptions) block.Cursor {
-	return c.newCursor(ctx, s, r, o)
+	return &pooledCursor{c.newCursor(ctx, s, r, o)}
 }
 
 func (c *Cache) newCursor(ctx context.Context, s Section, r keys.Range, o ScanOptions) *cursor {
-	cur := &cursor{
+	cur := cursors.Get().(*cursor)
+	*cur = cursor{
 		reader:    reader{ctx: ctx, cache: c, section: s, bulk: o.Bulk, once: o.Bulk || o.Once, memory: charge.Buffer{Account: o.Account}},
 		rows:      r,
 		reverse:   o.Reverse && !r.IsSingle(),

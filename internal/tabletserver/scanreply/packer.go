@@ -14,6 +14,8 @@ const (
 	// A stored block whose other cells are known to be live goes out as it is if one cell in this
 	// many is wanted. The caller then decodes cells in vain, but the server neither decodes nor encodes.
 	passOneIn = 3
+	// A multi-get's rows of under minGetCells are copied at once. To queue them would mostly be to decode their block twice.
+	minGetCells = 16
 	// maxQueuedBytes bounds the memory of the spans that wait for a block to be judged.
 	maxQueuedBytes = 512 << 10
 	// maxOpenBlocks is more than the layers of a usual tablet.
@@ -117,6 +119,9 @@ func (p *packer) add(s block.Span) error {
 // note counts a span towards its block. It returns nil if that cannot go out as it is.
 func (p *packer) note(s block.Span) *storedBlock {
 	if s.Block.Encoded() == nil || s.Block.Version() > max(p.out.request.Blocks, block.Version1) {
+		return nil
+	}
+	if len(p.out.request.Ranges) > 1 && s.To-s.From < min(minGetCells, s.Block.Len()/passOneIn) && p.out.request.Ranges[0].IsSingle() {
 		return nil
 	}
 	identity := s.Block.Identity()
