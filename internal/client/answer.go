@@ -123,13 +123,8 @@ func (s *scan) give(encoded []byte, from, to int) error {
 
 func (s *scan) giveSpan(b *block.Block, from, to int) error {
 	if s.query.Limit > 0 {
-		last, open := s.lastRow, s.open
-		for i := from; i < to; i++ {
-			row := b.Row(i)
-			if !open || !bytes.Equal(row, last) {
-				s.rows++
-			}
-			last, open = row, true
+		if s.rows += int64(block.Span{Block: b, From: from, To: to}.CountRows()); s.open && bytes.Equal(b.Row(from), s.lastRow) {
+			s.rows--
 		}
 	}
 	s.lastRow, s.open = append(s.lastRow[:0], b.Row(to-1)...), true

@@ -196,20 +196,9 @@ func (d *decoder) grouped(c *column, count, room int) {
 	}
 	labels.data = resize(labels.data, count)
 	d.blob(labels.data)
-	var counts [maxGroups]int
-	inTurn := takeTurns(labels.data, n)
-	if inTurn {
-		for g := range n {
-			counts[g] = (count - g + n - 1) / n
-		}
-	} else {
-		for _, g := range labels.data {
-			if int(g) >= n {
-				d.require(false)
-				return
-			}
-			counts[g]++
-		}
+	counts, inTurn := d.countLabels(labels.data, n)
+	if d.failed {
+		return
 	}
 	size, needed := 0, d.field.needsGroups(labels.data)
 	d.field.cells = nil
@@ -228,6 +217,24 @@ func (d *decoder) grouped(c *column, count, room int) {
 	default:
 		c.setInterleaved(groups[:n], labels.data, size)
 	}
+}
+
+// countLabels returns how many items each group has, and whether they takeTurns.
+func (d *decoder) countLabels(labels []byte, groups int) (counts [maxGroups]int, inTurn bool) {
+	if takeTurns(labels, groups) {
+		for g := range groups {
+			counts[g] = (len(labels) - g + groups - 1) / groups
+		}
+		return counts, true
+	}
+	for _, g := range labels {
+		if int(g) >= groups {
+			d.require(false)
+			break
+		}
+		counts[g]++
+	}
+	return counts, false
 }
 
 // takeTurns reports whether labels count from 0 to groups-1 again and again, as they do if all rows have the same columns.

@@ -50,15 +50,12 @@ func (d *decoder) skipBlob(size int) {
 }
 
 func (d *decoder) skipGroups(count int) {
-	var counts [256]int32
 	n := d.int(maxGroups)
 	d.words = resize(d.words, count)
 	d.blob(d.words)
-	for _, g := range d.words {
-		counts[g]++
-	}
+	counts, _ := d.countLabels(d.words, n)
 	for _, items := range counts[:n] {
-		d.skipColumn(int(items))
+		d.skipColumn(items)
 	}
 }
 

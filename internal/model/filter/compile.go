@@ -57,7 +57,10 @@ func (c *compiler) compile(t *Tree) (step, error) {
 		}), nil
 	case TimeRange:
 		until := cmp.Or(t.Until, cell.Forever)
-		return keepCells(func(c *cell.Cell) bool { return t.From <= c.Timestamp && c.Timestamp < until }), nil
+		return keep(func(b *batch, k pick) bool {
+			micros := b.cells.Timestamp(int(k.index))
+			return t.From <= micros && micros < until
+		}), nil
 	case ValueRange:
 		return keepCells(func(c *cell.Cell) bool { return t.Range.Contains(c.Value) }), nil
 	case ValueBitmask:

@@ -246,18 +246,22 @@ func (p *Program) number(s block.Span) []pick {
 	sameRow := bytes.Equal(c.Row, last.key)
 	sameColumn := sameRow && bytes.Equal(c.Qualifier, last.qualifier) && bytes.Equal(c.Family, last.family)
 	mayRepeat := b.Encoded() == nil || b.Summary().Versions
+	picks = picks[:s.To-s.From]
+	row, column := last.row, last.column
 	for i := s.From; i < s.To; sameRow, sameColumn = false, false {
 		if !sameRow {
-			last.row++
+			row++
 		}
 		for end := b.RowEnd(i, s.To); i < end; i++ {
 			if !sameColumn {
-				last.column++
+				column++
 			}
-			picks = append(picks, pick{index: int32(i), row: last.row, column: last.column})
+			k := &picks[i-s.From]
+			k.index, k.row, k.column, k.label, k.stripped = int32(i), row, column, 0, false
 			sameColumn = mayRepeat && i+1 < end && b.SameColumn(i, i+1)
 		}
 	}
+	last.row, last.column = row, column
 	b.Cell(s.To-1, &c)
 	last.key = append(last.key[:0], c.Row...)
 	last.family = append(last.family[:0], c.Family...)
