@@ -5,6 +5,7 @@ package scale
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -206,6 +207,9 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 		steps = append(steps, r.loseMachine, r.loseZone, r.coldStart)
 	}
 	if err := scenario.InTurn(ctx, append(steps, r.verify)...); err != nil {
+		if soFar, _ := json.Marshal(&r.result); r.leads() && len(r.result.Phases) > 0 { // A run on many machines is too dear to lose.
+			rig.Say("the result so far:\n%s", soFar)
+		}
 		return nil, err
 	}
 	r.leave(ctx)
