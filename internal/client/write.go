@@ -142,6 +142,7 @@ type write struct {
 	busy     error   // The latest refusal by a server that had too much to do.
 	wide     bool    // An attempt has had enough small parts for relays. Those that are sent again may then be few.
 	retry    retry
+	redials  redials
 	failures []error // Nil until there is one.
 
 	insistsUntil time.Time // Zero unless it is veryWide.
@@ -171,7 +172,7 @@ var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Ser
 
 func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
-	w.refusal, w.busy, w.retry, w.failures = nil, nil, retry{}, nil
+	w.refusal, w.busy, w.retry, w.redials, w.failures = nil, nil, retry{}, redials{}, nil
 	w.options, w.acknowledged, w.wide, w.insistsUntil = WriteOptions{}, nil, false, time.Time{}
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
@@ -208,6 +209,7 @@ func (w *write) backOff() error {
 	if pushedBack(w.refusal) && !w.options.Patient {
 		return w.refusal
 	}
+	w.redials.wait(w.ctx)
 	return w.table.client.wait(w.ctx, &w.retry, w.refusal)
 }
 
@@ -459,6 +461,9 @@ func (w *write) settle(p *part) {
 		}
 		w.pending = append(w.pending, p.overflow...)
 		return
+	}
+	if errs.Is(p.err, errs.Unreachable) {
+		w.redials.failed++
 	}
 	refused := 0
 	misdirected := false
