@@ -11,17 +11,24 @@ import (
 	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/lsm/cellsort"
 	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 const (
-	// sortBytes bounds the cells that a log splitter holds decoded. Less makes for more
-	// and shorter runs, which compress worse and take longer to merge.
-	sortBytes = 64 << 20
+	// These bound the cells that a log splitter holds decoded: see Plan.sortBytes.
+	minSortBytes, maxSortBytes = 16 << 20, 64 << 20
 	// blockBytes is small because a merge holds a decoded block of every run.
 	blockBytes = 32 << 10
 	// overheadBytes is about what it takes to keep track of a run, or a block.
 	overheadBytes = 48
 )
+
+// sortBytes is how many bytes of cells are sorted at once. Less makes for more and shorter runs, which matters for
+// many tablets or a long log. More takes fresh memory, and the collection that follows holds up the server's own requests.
+func (p *Plan) sortBytes() int64 {
+	const perTablet, perSegment = 128 << 10, 1 << 20
+	return int64(min(max(perTablet*len(p.Assignments), perSegment*len(p.Segments), minSortBytes), maxSortBytes))
+}
 
 // run is what a stretch of the log holds for one tablet, sorted. It is a layer:
 // its deletes apply only to what came before that stretch.
@@ -66,6 +73,8 @@ type logSplitter struct {
 // table is what a log splitter has for one table.
 type table struct {
 	assignments []int            // In key order.
+	prefix      []byte           // Of the start keys of all those but the first.
+	words       []uint64         // The keys.FirstWord after it of each of those keys.
 	flushed     ids.Position     // No assignment has a later record in its files.
 	cells       *cellsort.Sorter // Nil while it has none.
 	clock       int64            // The latest time of a record, of those up to logSplitter.now.
@@ -93,6 +102,13 @@ func newSplitter(plan *Plan, worker int) *logSplitter {
 		slices.SortFunc(t.assignments, func(a, b int) int {
 			return bytes.Compare(plan.Assignments[a].Range.Start, plan.Assignments[b].Range.Start)
 		})
+		if later := t.assignments[1:]; len(later) > 0 {
+			second, last := plan.Assignments[later[0]].Range.Start, plan.Assignments[later[len(later)-1]].Range.Start
+			t.prefix = second[:keys.Shared(second, last)]
+			for _, i := range later {
+				t.words = append(t.words, keys.FirstWord(plan.Assignments[i].Range.Start[len(t.prefix):]))
+			}
+		}
 	}
 	return ls
 }
@@ -117,12 +133,12 @@ func (ls *logSplitter) add(pos ids.Position, stored []byte) error {
 	if len(ls.needed) == 0 {
 		return nil
 	}
-	if ls.held+int64(ls.in.Size()) > sortBytes {
+	if ls.held+int64(ls.in.Size()) > ls.plan.sortBytes() {
 		ls.sort()
 	}
 	if t.cells == nil {
-		t.cells = cmp.Or(ls.spare, newSorter())
-		ls.spare = nil
+		t.cells = cmp.Or(ls.spare, new(cellsort.Sorter))
+		ls.spare, t.cells.Limit = nil, ls.plan.sortBytes()
 	}
 	Stamp(&ls.in, record.Now)
 	ls.held -= t.cells.Bytes()
@@ -140,7 +156,8 @@ func (ls *logSplitter) raiseClocks(t *table, stamp int64) {
 		return
 	}
 	for _, i := range ls.needed {
-		if b := ls.assignmentOf(t, ls.in.Row(int(i))); b >= 0 {
+		row := ls.in.Row(int(i))
+		if b := ls.nearest(t, row); ls.plan.Assignments[b].Range.Contains(row) {
 			ls.clocks[b] = max(ls.clocks[b], stamp)
 		}
 	}
@@ -148,18 +165,23 @@ func (ls *logSplitter) raiseClocks(t *table, stamp int64) {
 
 // needs reports whether a row is an assignment's, and its files lack the record.
 func (ls *logSplitter) needs(t *table, row []byte, pos ids.Position) bool {
-	b := ls.assignmentOf(t, row)
-	return b >= 0 && pos > ls.plan.Assignments[b].After
+	b := &ls.plan.Assignments[ls.nearest(t, row)]
+	return pos > b.After && b.Range.Contains(row)
 }
 
-// assignmentOf returns the index in the plan of the tablet that holds a row, or -1.
-func (ls *logSplitter) assignmentOf(t *table, row []byte) int {
-	all := ls.plan.Assignments
-	at := sort.Search(len(t.assignments), func(i int) bool { return bytes.Compare(all[t.assignments[i]].Range.Start, row) > 0 }) - 1
-	if at < 0 || !all[t.assignments[at]].Range.Contains(row) {
-		return -1
+// nearest returns the index in the plan of the only tablet that may hold a row.
+func (ls *logSplitter) nearest(t *table, row []byte) int {
+	from, to := 0, len(t.words) // Of those after the first, the ones that may start on either side of the row.
+	if rest, ok := bytes.CutPrefix(row, t.prefix); ok && to > 0 {
+		word := keys.FirstWord(rest)
+		if from = keys.CountBelow(t.words, word); from == to || t.words[from] != word {
+			return t.assignments[from]
+		}
 	}
-	return t.assignments[at]
+	startsLater := func(i int) bool {
+		return bytes.Compare(ls.plan.Assignments[t.assignments[1+from+i]].Range.Start, row) > 0
+	}
+	return t.assignments[from+sort.Search(to-from, startsLater)]
 }
 
 // sort turns what has been added into runs. That leaves out the rows of tablets
@@ -172,7 +194,7 @@ func (ls *logSplitter) sort() {
 			continue
 		}
 		ls.sortTable(t)
-		if size := t.cells.Bytes(); size > largest && size <= 2*sortBytes { // One huge record must not be paid for ever.
+		if size := t.cells.Bytes(); size > largest && size <= 2*maxSortBytes { // One huge record must not be paid for ever.
 			largest, ls.spare = size, t.cells
 		}
 		t.cells.Reset()
@@ -196,5 +218,3 @@ func (ls *logSplitter) sortTable(t *table) {
 		}
 	}
 }
-
-func newSorter() *cellsort.Sorter { return &cellsort.Sorter{Limit: sortBytes} }

@@ -61,7 +61,7 @@ type Config struct {
 	// EditBytes bounds the edit sets of all replays together.
 	EditBytes int64
 	// Cores is how many segments are cut at once, and how many files written. For
-	// each there are also sortBytes, and the pieces of up to cutsPerCore segments.
+	// each there are also maxSortBytes, and the pieces of up to cutsPerCore segments.
 	Cores int
 }
 
@@ -117,7 +117,7 @@ func (w *Worker) takeSorter() *cellsort.Sorter {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.sorters) == 0 {
-		return newSorter()
+		return new(cellsort.Sorter)
 	}
 	s := w.sorters[0]
 	w.sorters = slices.Delete(w.sorters, 0, 1)

@@ -2,8 +2,6 @@ package tabletgroup
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math/bits"
 
 	"github.com/terntables/tern/internal/base/prefetch"
 	"github.com/terntables/tern/internal/model/keys"
@@ -30,35 +28,13 @@ func newRouter(ts tablets) *router {
 	r.ends = make([]uint64, len(ts))
 	for i, tab := range ts {
 		if i > 0 {
-			r.words = append(r.words, firstWord(tab.Keys.Start[len(r.prefix):]))
+			r.words = append(r.words, keys.FirstWord(tab.Keys.Start[len(r.prefix):]))
 		}
 		if rest, ok := bytes.CutPrefix(tab.Keys.End, r.prefix); ok {
-			r.ends[i] = firstWord(rest)
+			r.ends[i] = keys.FirstWord(rest)
 		}
 	}
 	return r
-}
-
-// firstWord pads a key with zeros. So a smaller word means a smaller key, and equal words leave it open.
-func firstWord(key []byte) uint64 {
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key)
-	}
-	var word [8]byte
-	copy(word[:], key)
-	return binary.BigEndian.Uint64(word[:])
-}
-
-// countBelow returns how many of one or more sorted words are less than word. It has no branch that
-// depends on them: rows come in no order, so the processor would guess half of those wrongly.
-func countBelow(words []uint64, word uint64) int {
-	base := 0
-	for n := len(words); n > 1; n -= n / 2 {
-		_, below := bits.Sub64(words[base+n/2-1], word, 0)
-		base += n / 2 & -int(below)
-	}
-	_, below := bits.Sub64(words[base], word, 0)
-	return base + int(below)
 }
 
 // cachedTablets is so few that a busy server has them in the processor's cache.
@@ -81,8 +57,8 @@ func (r *router) index(row []byte) int {
 	if !hasPrefix || len(r.words) == 0 {
 		return r.tablets.index(row)
 	}
-	word := firstWord(rest)
-	i := countBelow(r.words, word)
+	word := keys.FirstWord(rest)
+	i := keys.CountBelow(r.words, word)
 	if i < len(r.words) && r.words[i] == word {
 		// Tablet i starts below the row, unless it is the first. Those up to end may do so.
 		end := i + 1
