@@ -200,6 +200,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	}
 	snapshot, err := tg.Snapshot(request.Table, first, request.Reverse)
 	if err != nil {
+		tg.AwaitReplay(ctx, request.Table, first, request.Reverse)
 		return err
 	}
 	defer snapshot.Close()

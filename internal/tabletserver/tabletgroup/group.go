@@ -116,6 +116,9 @@ type Group struct {
 	trimDue     notify.Signal
 	reviews     reviewSchedule
 
+	rearranged     notify.Broadcast
+	awaitingReplay atomic.Int32 // Reads that are in AwaitReplay.
+
 	advice     atomic.Pointer[Advice]
 	totals     atomic.Pointer[totals]
 	summary    atomic.Pointer[summary]

@@ -236,6 +236,7 @@ func (tg *Group) rearrange(out, in []*tabletState) {
 	}
 	tg.layout.Store(&next)
 	tg.maintenance.Arrived(stored(in))
+	tg.rearranged.Raise()
 	tg.rowsDue.Raise()
 	tg.changed()
 	tg.maintenance.Changed()

@@ -47,17 +47,48 @@ const (
 	askCatalogTimeout = 500 * time.Millisecond
 )
 
+const (
+	// maxReplayWait is well under the silence after which a client asks whether the server is alive.
+	maxReplayWait = 250 * time.Millisecond
+	// maxAwaitingReplay leaves most of the server's room for reads to its other tablets.
+	maxAwaitingReplay = 64
+)
+
+func (tg *Group) tabletAt(table ids.Table, key []byte, before bool) *tabletState {
+	if before {
+		return tg.tablets(table).holdingJustBelow(key)
+	}
+	return tg.tablets(table).holding(key)
+}
+
+// AwaitReplay is for a read that Snapshot has refused. It waits a little, if the tablet is being recovered. A client that is
+// refused at once pauses for longer each time, and would come back long after the tablet does.
+func (tg *Group) AwaitReplay(ctx context.Context, table ids.Table, key []byte, before bool) {
+	defer tg.awaitingReplay.Add(-1)
+	if tg.awaitingReplay.Add(1) > maxAwaitingReplay {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxReplayWait)
+	defer cancel()
+	for ctx.Err() == nil {
+		rearranged := tg.rearranged.Next()
+		if tab := tg.tabletAt(table, key, before); tab == nil || !tab.Replaying {
+			return
+		}
+		select {
+		case <-rearranged:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // Snapshot returns the tablet that holds key or, if before is set, the keys just
 // below it; key is then the end of a range. The snapshot must be closed.
 func (tg *Group) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, error) {
 	if err := tg.available(); err != nil {
 		return nil, err
 	}
-	find := tablets.holding
-	if before {
-		find = tablets.holdingJustBelow
-	}
-	tab := find(tg.tablets(table), key)
+	tab := tg.tabletAt(table, key, before)
 	if tab == nil {
 		return nil, tg.notServing()
 	}

@@ -1,0 +1,38 @@
+package tabletgroup
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
+)
+
+func TestAFewReadsWaitForATabletThatIsBeingRecovered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const table, reads = 5, 100
+		var tg Group
+		arrange := func(replaying bool) {
+			tg.layout.Store(&layout{table: newRouter(tablets{{Tablet: maintenance.Tablet{Replaying: replaying}}})})
+			tg.rearranged.Raise()
+		}
+		for name, end := range map[string]func(){"the tablet serves": func() { arrange(false) }, "their time is up": func() { time.Sleep(maxReplayWait) }} {
+			arrange(true)
+			var ended atomic.Int32
+			for range reads {
+				go func() {
+					tg.AwaitReplay(t.Context(), table, []byte("row"), false)
+					ended.Add(1)
+				}()
+			}
+			if synctest.Wait(); ended.Load() != reads-maxAwaitingReplay {
+				t.Errorf("%d of %d reads did not wait", ended.Load(), reads)
+			}
+			end()
+			if synctest.Wait(); ended.Load() != reads {
+				t.Errorf("%d reads still wait when %s", reads-ended.Load(), name)
+			}
+		}
+	})
+}
