@@ -28,7 +28,7 @@ import (
 
 const (
 	floodCommand = "flood"
-	// Of floodReaders, one checks every cell. The others check the order and the number of their rows, which lets them read faster.
+	// Of floodReaders, one checks every cell. The others check the order of their blocks and the number of their rows, which lets them read faster.
 	floodReaders = 16
 )
 
@@ -193,14 +193,17 @@ func (o *floodOrder) checkRows(ctx context.Context, table *tern.Table) (int64, e
 
 func (o *floodOrder) countRows(ctx context.Context, table *tern.Table) (rows int64, _ error) {
 	var last []byte
-	for row, err := range table.Scan(ctx, tern.All()) {
+	for block, err := range table.ScanBlocks(ctx, tern.All()) {
 		if err != nil {
 			return rows, err
 		}
-		if bytes.Compare(row.Key, last) <= 0 {
-			return rows, fmt.Errorf("%w: row %q follows row %q", fleet.ErrWrong, row.Key, last)
+		if bytes.Compare(block.Key(0), last) <= 0 {
+			return rows, fmt.Errorf("%w: row %q follows row %q", fleet.ErrWrong, block.Key(0), last)
 		}
-		rows, last = rows+1, append(last[:0], row.Key...)
+		for i := 0; i < block.Len(); i = block.RowEnd(i) {
+			rows++
+		}
+		last = append(last[:0], block.Key(block.Len()-1)...)
 	}
 	if rows < o.LeastRows {
 		return rows, fmt.Errorf("%w: the table has %d rows, and %d were acknowledged", fleet.ErrWrong, rows, o.LeastRows)
