@@ -13,6 +13,8 @@ import (
 const (
 	// reserveShare of the cores is kept idle while there is interactive work.
 	reserveShare = 0.15
+	// Work that could be left undone needs spareShare of the cores to be idle.
+	spareShare = 0.3
 	// However busy the machine is, bulk work gets leastShare of the cores, or leastCores if that is more.
 	leastShare = 1.0 / 32
 	leastCores = 0.25
@@ -56,6 +58,7 @@ type Scheduler struct {
 	next     time.Time     // When the stints so far are paid for.
 	charged  time.Duration // Since adjusted.
 	adjusted time.Time
+	spare    bool // See HasSpareCores.
 }
 
 // NewScheduler returns nil if machine is nil.
@@ -84,6 +87,19 @@ func (s *Scheduler) Expedite() (end func()) {
 	}
 	s.awaited.Add(1)
 	return func() { s.awaited.Add(-1) }
+}
+
+// HasSpareCores reports whether enough have lately been idle for work that could be left undone.
+func (s *Scheduler) HasSpareCores() bool {
+	if s == nil {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now := time.Now(); now.Sub(s.adjusted) >= adjustEvery {
+		s.adjust(now)
+	}
+	return s.spare
 }
 
 // Waited returns for how long bulk work has been held back, summed over its tasks.
@@ -128,7 +144,9 @@ func (s *Scheduler) adjust(now time.Time) {
 	if s.awaited.Load() > 0 {
 		least = max(awaitedShare*cores, 1)
 	}
-	s.budget = max(used+gain*(s.machine.Idle()-reserveShare*cores), least)
+	idle := s.machine.Idle()
+	s.spare = idle >= spareShare*cores
+	s.budget = max(used+gain*(idle-reserveShare*cores), least)
 	if now.Sub(s.began) >= time.Duration(s.busyUntil.Load()) {
 		s.budget = math.Inf(1)
 	}
