@@ -3,7 +3,6 @@ package tabletserver
 import (
 	"bytes"
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -33,7 +33,7 @@ const (
 const bulkLookUp = 100
 
 func (s *server) handleCatalog(calls *rpc.Server) {
-	s.locating = make(chan struct{}, runtime.GOMAXPROCS(0))
+	s.locating = make(chan struct{}, workclass.Cores())
 	wire.Locate.Handle(calls, s.locate)
 	catalog.List.Handle(calls, s.list)
 	catalog.Get.Handle(calls, s.getRows)
@@ -44,6 +44,7 @@ func (s *server) handleCatalog(calls *rpc.Server) {
 // for them; and with thousands ready to run, each step of the swaps that bring the tablets
 // back would wait behind them all.
 func (s *server) locate(ctx context.Context, request *wire.LocateRequest) (*wire.LocateReply, error) {
+	s.Scheduler.NoteWork()
 	select {
 	case s.locating <- struct{}{}:
 	case <-ctx.Done():

@@ -3,12 +3,12 @@ package tabletserver
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/filter"
 	"github.com/terntables/tern/internal/model/keys"
@@ -68,7 +68,7 @@ func (f *limitedFilter) tick() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.count(f.working.Load() && f.ctx.Err() == nil); f.counted {
-		cores := int64(runtime.GOMAXPROCS(0))
+		cores := int64(workclass.Cores())
 		if f.left.Add(-int64(filterTick)*cores/max(cores, filtersAtWork.Load())) < 0 {
 			f.cancel(errFilterTooSlow)
 		}

@@ -3,7 +3,6 @@ package tabletserver
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/notify"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/cluster/offsite"
 	"github.com/terntables/tern/internal/cluster/relaygroup"
 	"github.com/terntables/tern/internal/cluster/replay"
@@ -149,7 +149,7 @@ func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGro
 		Logger:        s.Log,
 		MemtableBytes: s.MemtableBytes,
 		LogBytes:      s.LogBytes,
-		Workers:       min(max(runtime.GOMAXPROCS(0)/4, 2), 8),
+		Workers:       min(max(workclass.Cores()/4, 2), 8),
 	}
 	c.Env.Time, c.RefreshTime = s.time, s.refreshWatermark
 	c.Env.Memtables.PackBytes, c.Env.Memtables.Blocks = s.PackBytes, s.blockVersion
@@ -168,7 +168,7 @@ func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGro
 		},
 		Now:       func() int64 { return s.time.Now().Micros },
 		EditBytes: c.MemtableBytes / 2,
-		Cores:     max(min(runtime.GOMAXPROCS(0), maxReplayCores, int((s.MemtableBytes+s.CacheBytes)/replayCoreBytes)), 2),
+		Cores:     max(min(workclass.Cores(), maxReplayCores, int((s.MemtableBytes+s.CacheBytes)/replayCoreBytes)), 2),
 	})
 	var err error
 	c.Log, err = wal.Open(ctx, wal.Config{

@@ -42,6 +42,8 @@ type Machine interface {
 	Idle() float64
 	// Yield lets the threads that wait for the caller's core go first.
 	Yield()
+	// Working is told of each request and each stint. Work that is urgent needs all the cores at once.
+	Working(urgent bool)
 }
 
 // Scheduler paces the bulk work of one process. It is safe for concurrent use, and has no goroutine or timer of its own.
@@ -74,9 +76,17 @@ func (s *Scheduler) NoteInteractive() {
 	if s == nil {
 		return
 	}
+	s.machine.Working(false)
 	// Every request comes here, so most only read.
 	if until := int64(time.Since(s.began) + quietAfter); until-s.busyUntil.Load() > int64(adjustEvery) {
 		s.busyUntil.Store(until)
+	}
+}
+
+// NoteWork is for work that is not paced, and that bulk work need not make way for. The process may need more cores for it.
+func (s *Scheduler) NoteWork() {
+	if s != nil {
+		s.machine.Working(false)
 	}
 }
 
@@ -85,6 +95,7 @@ func (s *Scheduler) Expedite() (end func()) {
 	if s == nil {
 		return func() {}
 	}
+	s.machine.Working(true)
 	s.awaited.Add(1)
 	return func() { s.awaited.Add(-1) }
 }
@@ -115,6 +126,7 @@ func (s *Scheduler) Charge(ctx context.Context, cost time.Duration) {
 	if s == nil {
 		return
 	}
+	s.machine.Working(false)
 	if wait := s.book(cost); wait > 0 {
 		s.waited.Add(int64(wait))
 		_ = backoff.Sleep(ctx, wait) // The caller's own work notices the end of ctx.

@@ -18,6 +18,7 @@ type saturated struct{}
 func (saturated) Cores() float64 { return 4 }
 func (saturated) Idle() float64  { return 0 }
 func (saturated) Yield()         {}
+func (saturated) Working(bool)   {}
 
 // endlessCursor takes a microsecond for each cell.
 type endlessCursor struct{ block.Cursor }

@@ -2,10 +2,10 @@ package tuning
 
 import (
 	"os"
-	"runtime"
 	"strconv"
 	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -13,18 +13,38 @@ import (
 )
 
 // Cores returns the cores that this process may use, or nil if the system does not say how busy they are.
+// It must be called only once.
 func Cores() workclass.Machine {
 	c := new(cores)
 	if !c.last.read() {
 		return nil
 	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		c.processors = fitProcessors(processTime)
+	}
 	return c
 }
 
-type cores struct{ last coreTimes }
+type cores struct {
+	last       coreTimes
+	processors *processors // Nil if the operator has set their number.
+}
+
+func (c *cores) Working(urgent bool) {
+	if c.processors != nil {
+		c.processors.look(urgent)
+	}
+}
+
+// processTime does not tell Go's scheduler of its system call, which would wake the runtime's monitor.
+func processTime() time.Duration {
+	var used unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0) // It cannot fail.
+	return time.Duration(used.Nano())
+}
 
 // Cores follows the process's affinity, and its container's quota.
-func (*cores) Cores() float64 { return float64(runtime.GOMAXPROCS(0)) }
+func (*cores) Cores() float64 { return float64(workclass.Cores()) }
 
 func (c *cores) Idle() float64 {
 	before := c.last

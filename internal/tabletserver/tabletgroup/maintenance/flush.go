@@ -121,6 +121,7 @@ func (m *Manager) PublishFlush(revisions []Revision) error {
 }
 
 func (m *Manager) writeFrozen(r *Revision, out *Output) error {
+	m.cfg.Scheduler.NoteWork()
 	file, err := out.Open()
 	if err != nil {
 		return err

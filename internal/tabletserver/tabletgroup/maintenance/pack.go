@@ -20,6 +20,7 @@ func (m *Manager) packInBackground() {
 	for {
 		select {
 		case t := <-m.packQueue:
+			m.cfg.Scheduler.NoteWork()
 			err := t.Data.Pack(m.ctx, m.cfg.Log.Durable())
 			t.packing.Store(false)
 			if err != nil && m.ctx.Err() == nil {
