@@ -52,7 +52,7 @@ func (s *server) locate(ctx context.Context, request *wire.LocateRequest) (*wire
 	}
 	makeWay := sync.OnceFunc(func() { <-s.locating })
 	defer makeWay()
-	if request.Hints && !request.Before && request.Ahead >= bulkLookUp {
+	if request.Hints && !request.Before && (request.Ahead >= bulkLookUp || len(request.Stretches) > 0) {
 		return s.locateInBulk(ctx, request, makeWay)
 	}
 	reply := new(wire.LocateReply)
@@ -79,16 +79,16 @@ func (s *server) locateInBulk(ctx context.Context, request *wire.LocateRequest, 
 		}, makeWay)
 		return heads, err
 	}
-	end := request.End // The cache may still have rows from beyond a new cut in the catalog.
-	if table, cut := wire.SplitCatalogKey(snapshot.Tablet.End); table == request.Table && keys.CompareEnds(cut, end) < 0 {
-		end = cut
+	within, end := tableKeys(snapshot.Tablet, request.Table), request.End // The cache may still have rows from beyond a new cut in the catalog.
+	if keys.CompareEnds(within.End, end) < 0 {
+		end = within.End
 	}
 	wanted := min(request.Ahead, wire.MaxLocations-1) + 1
 	room := wire.BorrowHints()
 	defer room.GiveBack()
 	*room = slices.Grow(*room, wanted)
-	found := *room
-	for key, arrival := request.Key, snapshot.Arrival(); len(found) < wanted; {
+	found, arrival := *room, snapshot.Arrival()
+	for key := request.Key; len(found) < wanted; {
 		had := len(found)
 		if found, err = in.locations.Append(found, request.Table, key, wanted-had, arrival, read); err != nil {
 			return nil, err
@@ -103,8 +103,21 @@ func (s *server) locateInBulk(ctx context.Context, request *wire.LocateRequest, 
 		key = found[len(found)-1].Range.End
 	}
 	makeWay()
-	packed, _ := found.MarshalBinary() // It cannot fail.
-	return &wire.LocateReply{Hints: packed}, snapshot.Confirm(ctx)
+	reply := new(wire.LocateReply)
+	reply.Hints, _ = found.MarshalBinary() // It cannot fail.
+	reply.Tenures, reply.Addrs = in.locations.Tenures(request.Table, within, arrival, request.Stretches)
+	return reply, snapshot.Confirm(ctx)
+}
+
+// tableKeys returns those of a table whose rows are in a tablet of the catalog, which must have some.
+func tableKeys(ofCatalog keys.Range, table ids.Table) (within keys.Range) {
+	if t, cut := wire.SplitCatalogKey(ofCatalog.Start); t == table {
+		within.Start = cut
+	}
+	if t, cut := wire.SplitCatalogKey(ofCatalog.End); t == table {
+		within.End = cut
+	}
+	return within
 }
 
 func (s *server) list(ctx context.Context, request *catalog.ListRequest) (*catalog.ListReply, error) {

@@ -61,8 +61,8 @@ func (d *Directory) reach(table ids.Table, at Place) (reach keys.Range) {
 }
 
 // lookUp asks the catalog. If that fails it refreshes the directory, and asks
-// once more if the catalog turns out to have moved. The result may lie in room.
-func (d *Directory) lookUp(ctx context.Context, request *wire.LocateRequest, room *wire.Hints) ([]wire.Location, error) {
+// once more if the catalog turns out to have moved. The reply's Tablets may lie in room.
+func (d *Directory) lookUp(ctx context.Context, request *wire.LocateRequest, room *wire.Hints) (*wire.LocateReply, error) {
 	at := Place{Key: request.CatalogKey(), Before: request.Before}
 	var failure error = errs.New(errs.NotServing, "no server has the catalog: check that a table server is running")
 	var tried string
@@ -84,7 +84,7 @@ func (d *Directory) lookUp(ctx context.Context, request *wire.LocateRequest, roo
 				}
 				reply.Tablets = *room
 			}
-			return reply.Tablets, checkReply(request, reply.Tablets)
+			return reply, checkReply(request, reply.Tablets)
 		}
 		if errs.KindOf(err).Final() {
 			return nil, err
@@ -151,14 +151,14 @@ func (m *Map) List(ctx context.Context) ([]wire.Location, error) {
 
 func (m *Map) list(ctx context.Context, start, end []byte) (all []wire.Location, _ error) {
 	for request := (wire.LocateRequest{Table: m.table, Key: start, Ahead: wire.MaxLocations - 1}); ; {
-		tablets, err := m.directory.lookUp(ctx, &request, new(wire.Hints))
+		reply, err := m.directory.lookUp(ctx, &request, new(wire.Hints))
 		if err != nil {
 			return nil, err
 		}
-		if !bytes.Equal(tablets[0].Range.Start, request.Key) {
+		if !bytes.Equal(reply.Tablets[0].Range.Start, request.Key) {
 			return nil, errs.New(errs.NotServing, "tablets were merged while they were being listed")
 		}
-		all = append(all, tablets...)
+		all = append(all, reply.Tablets...)
 		if request.Key = all[len(all)-1].Range.End; keys.CompareEnds(request.Key, end) >= 0 {
 			return all, nil
 		}

@@ -109,6 +109,9 @@ type flight struct {
 	covers keys.Range // As far as could be told beforehand.
 	wide   bool       // It starts at the first of many doubtful tablets, so the answer may end before a waiter's.
 	done   chan struct{}
+	// stretches are the entries of its request's, and mayCover their keys.
+	stretches [][]entry
+	mayCover  keys.Range
 
 	// These are set when it is done.
 	end []byte // Of the last tablet in the answer.
@@ -117,8 +120,10 @@ type flight struct {
 
 // fellShort reports whether a wide flight's answer ended before a place, as it does at a cut in the catalog.
 func (f *flight) fellShort(at Place) bool {
-	return f.wide && f.err == nil && !at.In(keys.Range{End: f.end})
+	return f.wide && f.err == nil && at.In(f.covers) && !at.In(keys.Range{End: f.end})
 }
+
+func (f *flight) mayAnswer(at Place) bool { return len(f.stretches) > 0 && at.In(f.mayCover) }
 
 // NewMap returns a map that knows nothing yet.
 func NewMap(d *Directory, table ids.Table) *Map {
@@ -221,8 +226,8 @@ type caller struct {
 // check returns once the place is trusted, has been looked up since the caller began, or is worth trying as it is.
 // If a wide look-up does not reach the place, the next one might not either. So it then asks for the place itself.
 func (m *Map) check(ctx context.Context, at Place, c *caller) error {
-	for wide := true; ; {
-		f, mine := m.board(at, c.began, wide)
+	for wide, first := true, true; ; first = false {
+		f, mine := m.board(at, c.began, wide, first)
 		if f == nil {
 			return nil
 		}
@@ -232,7 +237,7 @@ func (m *Map) check(ctx context.Context, at Place, c *caller) error {
 		if clock := m.directory.clock; f.err == nil && clock.within(c.answered, doubtTimeout) {
 			c.answered = clock.now()
 		}
-		if f.err != nil && at.In(f.covers) || mine && !wide {
+		if f.err != nil && (at.In(f.covers) || f.mayAnswer(at)) || mine && !wide {
 			return f.err
 		}
 		wide = wide && !mine && !f.fellShort(at)
@@ -265,8 +270,8 @@ func (m *Map) await(ctx context.Context, f *flight, at Place, since moment) (lan
 	}
 }
 
-// board returns a flight to wait for, or nil if the place needs none.
-func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
+// board returns a flight to wait for, or nil if the place needs none. Only a place's first flight counts on stretches.
+func (m *Map) board(at Place, since moment, wide, first bool) (f *flight, mine bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s := m.tree.findPlace(at)
@@ -278,6 +283,9 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 	if i := slices.IndexFunc(m.flights, func(f *flight) bool { return (wide || !f.wide) && at.In(f.covers) }); i >= 0 {
 		return m.flights[i], false
 	}
+	if i := slices.IndexFunc(m.flights, func(f *flight) bool { return first && f.mayAnswer(at) }); i >= 0 {
+		return m.flights[i], false
+	}
 	if len(m.flights) == maxFlights+maxWaiting {
 		return m.flights[0], false
 	}
@@ -286,7 +294,9 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 	if server := m.servers[e.server]; e.refused {
 		e.refused = false
 		was := wire.Location{Table: m.table, Range: f.covers, Epoch: e.epoch}
-		go m.fly(f, func(*wire.Hints) ([]wire.Location, error) { return m.directory.follow(server, was), nil })
+		go m.fly(f, func(*wire.Hints) (*wire.LocateReply, error) {
+			return &wire.LocateReply{Tablets: m.directory.follow(server, was)}, nil
+		})
 		return f, false // If it learns nothing, the catalog is still to be asked.
 	}
 	request := &wire.LocateRequest{Table: m.table, Key: bytes.Clone(at.Key), Before: at.Before, Ahead: slackAhead, Hints: true}
@@ -296,11 +306,14 @@ func (m *Map) board(at Place, since moment, wide bool) (f *flight, mine bool) {
 		request.Ahead, m.ahead = m.ahead, min(4*m.ahead, wire.MaxLocations-1)
 	} else if wide {
 		reach := m.directory.reach(m.table, at)
-		first, last := m.doubtsAround(s, reach)
-		f.covers, f.wide = reach.Intersect(keys.Range{Start: m.tree.start(first), End: m.tree.rangeOf(last).End}), true
-		request.Key, request.Before, request.Ahead = f.covers.Start, false, last.entry-first.entry+slackAhead
+		from, to := m.doubtsAround(s, reach)
+		f.covers, f.wide = reach.Intersect(keys.Range{Start: m.tree.start(from), End: m.tree.rangeOf(to).End}), true
+		request.Key, request.Before, request.Ahead = f.covers.Start, false, to.entry-from.entry+slackAhead
+		if first && e.checked > 0 { // The doubt is not of this tablet alone.
+			m.addStretches(f, request, s.page, reach)
+		}
 	}
-	go m.fly(f, func(room *wire.Hints) ([]wire.Location, error) {
+	go m.fly(f, func(room *wire.Hints) (*wire.LocateReply, error) {
 		return m.directory.lookUp(context.Background(), request, room)
 	})
 	return f, true
@@ -322,20 +335,21 @@ func (m *Map) doubtsAround(s spot, reach keys.Range) (first, last spot) {
 }
 
 // fly belongs to no caller, so that one who leaves does not fail the others.
-func (m *Map) fly(f *flight, ask func(room *wire.Hints) ([]wire.Location, error)) {
+func (m *Map) fly(f *flight, ask func(room *wire.Hints) (*wire.LocateReply, error)) {
 	defer close(f.done)
 	m.turns <- struct{}{}
 	began := m.directory.clock.now()
 	room := wire.BorrowHints()
 	defer room.GiveBack()
-	tablets, err := ask(room)
+	reply, err := ask(room)
 	<-m.turns
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.flights = slices.DeleteFunc(m.flights, func(other *flight) bool { return other == f })
-	if f.err = err; err == nil && len(tablets) > 0 {
-		f.end = tablets[len(tablets)-1].Range.End
-		m.install(tablets, began)
+	if f.err = err; err == nil && len(reply.Tablets) > 0 {
+		f.end = reply.Tablets[len(reply.Tablets)-1].Range.End
+		m.installTenures(f, reply, began)
+		m.install(reply.Tablets, began)
 	}
 }
 
@@ -378,9 +392,7 @@ func (m *Map) refresh(tablets []wire.Location, servers []*Server, checked moment
 		if !bytes.Equal(end, t.Range.End) {
 			return i
 		}
-		if e := m.tree.at(at); e.epoch <= t.Epoch {
-			*e = entry{server: m.numberOf(servers[i]), checked: checked, epoch: t.Epoch, known: true, keyEnd: e.keyEnd}
-		}
+		m.tree.at(at).update(m.numberOf(servers[i]), t.Epoch, checked)
 		at = next
 	}
 	return len(tablets)

@@ -21,6 +21,13 @@ type entry struct {
 	refused bool   // By server, which has not been asked yet where it went.
 }
 
+// update takes an answer about a tablet that has the entry's bounds, unless the entry is newer.
+func (e *entry) update(server uint32, epoch uint64, checked moment) {
+	if e.epoch <= epoch {
+		*e = entry{checked: checked, epoch: epoch, server: server, keyEnd: e.keyEnd, known: true}
+	}
+}
+
 // keyedEntry is an entry that is in no page.
 type keyedEntry struct {
 	entry

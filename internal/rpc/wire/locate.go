@@ -154,6 +154,8 @@ type LocateRequest struct {
 	End []byte `cbor:",omitempty"`
 	// Hints lets the reply have Hints in place of Tablets.
 	Hints bool `cbor:",omitempty"`
+	// Stretches asks, with Hints, for the owners of other tablets too. Servers of earlier versions pass over it.
+	Stretches []Stretch `cbor:",omitempty"`
 }
 
 // CatalogKey returns the place in the catalog at which the look-up starts.
@@ -180,4 +182,7 @@ func SplitCatalogKey(key []byte) (table ids.Table, start []byte) {
 type LocateReply struct {
 	Tablets []Location
 	Hints   []byte `cbor:",omitempty"` // Hints, packed.
+	// Tenures are those of the request's first stretches. Each is empty unless the server had its tablets at hand, with just those bounds.
+	Tenures []Tenures `cbor:",omitempty"`
+	Addrs   []string  `cbor:",omitempty"`
 }

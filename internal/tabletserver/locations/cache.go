@@ -20,7 +20,7 @@ const (
 	// keptFor outlasts the clients' rush after a recovery.
 	keptFor = 10 * time.Second
 	// maxBytes bounds a cache. A tablet takes tabletBytes besides its keys.
-	maxBytes, tabletBytes = 64 << 20, 200
+	maxBytes, tabletBytes = 64 << 20, 224
 )
 
 // Cache is safe for concurrent use. The zero value is ready.
@@ -33,15 +33,19 @@ type Cache struct {
 	// reading has each run that is being read, with the changes since before that began.
 	reading    map[*run][]catalog.Edit
 	doubtUntil time.Time
+	// addrs has the owners that the runs have named since there were none, and owners their indexes.
+	addrs  []string
+	owners map[string]uint64
 }
 
 // run is the rows of some adjacent tablets.
 type run struct {
-	table   ids.Table
-	keys    keys.Range
-	heads   []catalog.Head
-	arrival uint64
-	bytes   int
+	table     ids.Table
+	keys      keys.Range
+	heads     []catalog.Head
+	summaries []summary // One for each head, once the run is kept.
+	arrival   uint64
+	bytes     int
 }
 
 // after returns the index of the first run that ends after a key.
@@ -60,8 +64,8 @@ func (c *Cache) near(table ids.Table, key []byte) *run {
 	return nil
 }
 
-func (r *run) from(key []byte) []catalog.Head {
-	return r.heads[sort.Search(len(r.heads), func(i int) bool { return keys.Below(key, r.heads[i].Range.End) }):]
+func (r *run) index(key []byte) int {
+	return sort.Search(len(r.heads), func(i int) bool { return keys.Below(key, r.heads[i].Range.End) })
 }
 
 // Read returns the row of the tablet that holds a key, and some that follow. It need not go beyond end, unless that is empty.
@@ -79,7 +83,7 @@ func (c *Cache) Append(to []wire.Location, table ids.Table, key []byte, n int, a
 	}
 	if r != nil && r.keys.Contains(key) {
 		defer c.mu.Unlock()
-		return appendLocations(to, r.from(key), n), nil
+		return appendLocations(to, r.heads[r.index(key):], n), nil
 	}
 	var end []byte
 	if r != nil {
@@ -126,6 +130,13 @@ func (c *Cache) keep(r *run) {
 	if next := c.near(r.table, r.keys.Start); next != nil && next.keys.Overlaps(r.keys) || c.bytes+r.bytes > maxBytes {
 		return
 	}
+	if len(c.runs) == 0 {
+		c.addrs, c.owners = nil, map[string]uint64{}
+	}
+	r.summaries = make([]summary, len(r.heads))
+	for i := range r.heads {
+		r.summaries[i] = c.summarize(&r.heads[i].Location)
+	}
 	c.runs, c.bytes = slices.Insert(c.runs, c.after(r.table, r.keys.Start), r), c.bytes+r.bytes
 	time.AfterFunc(keptFor, func() {
 		c.mu.Lock()
@@ -159,11 +170,12 @@ func (c *Cache) apply(edit catalog.Edit) {
 	if r == nil || !r.keys.Contains(start) {
 		return
 	}
-	kept := &r.from(start)[0]
+	at := r.index(start)
+	kept := &r.heads[at]
 	if head, err := catalog.Decode[catalog.Head](edit.Stored); edit.Stored == nil || err != nil || !head.Range.Equal(kept.Range) {
 		c.drop(r)
 	} else if kept.Version < head.Version {
-		*kept = head
+		*kept, r.summaries[at] = head, c.summarize(&head.Location)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // Tablets move, split and merge between look-ups, and also while one reads. Now and then they do so while the catalog is on another server.
@@ -38,7 +39,7 @@ func TestALookUpShowsEveryChangeBeforeIt(t *testing.T) {
 		rows = slices.Replace(rows, i, i+n, []catalog.Row{left, right}[:len(next)]...)
 		return edits
 	}
-	reads := 0
+	reads, answered := 0, 0
 	read := func(key, end []byte) (heads []catalog.Head, _ error) {
 		for _, row := range rows[holding(key):] {
 			if heads = append(heads, row.Head); len(heads) == 10 || keys.CompareEnds(row.Range.End, end) >= 0 {
@@ -59,7 +60,11 @@ func TestALookUpShowsEveryChangeBeforeIt(t *testing.T) {
 			}
 			arrival++
 		}
+		known := slices.Clone(rows[holding(key()):])
 		c.Changed(change())
+		if requireRightTenures(t, &c, arrival, known[:min(len(known), 15)], rows[holding(known[0].Range.Start):]) {
+			answered++
+		}
 		at := key()
 		want := slices.Clone(rows[holding(at):])
 		got, err := c.Append(nil, 2, at, 5, arrival, read)
@@ -72,7 +77,27 @@ func TestALookUpShowsEveryChangeBeforeIt(t *testing.T) {
 			}
 		}
 	}
-	if reads > lookUps/2 {
-		t.Errorf("%d look-ups took %d reads", lookUps, reads)
+	if reads > lookUps/2 || answered == 0 {
+		t.Errorf("%d look-ups took %d reads, and %d stretches were answered", lookUps, reads, answered)
 	}
+}
+
+// requireRightTenures asks about the tablets that a client knows, and reports whether it was answered.
+func requireRightTenures(t *testing.T, c *Cache, arrival uint64, known, now []catalog.Row) bool {
+	s := wire.Stretch{Start: known[0].Range.Start, Tablets: len(known)}
+	for _, row := range known {
+		s.Ends += wire.HashEnd(row.Range.End)
+	}
+	if last := known[len(known)-1].Range.Start; len(last) > 0 {
+		if beyond, _ := c.Tenures(2, keys.Range{End: last}, arrival, []wire.Stretch{s}); beyond[0] != nil {
+			t.Fatal("a stretch is answered beyond a cut in the catalog")
+		}
+	}
+	tenures, addrs := c.Tenures(2, keys.Range{}, arrival, []wire.Stretch{s})
+	for i, got := range tenures[0].All() {
+		if !known[i].Range.Equal(now[i].Range) || got.Epoch != now[i].Epoch || addrs[got.Owner] != now[i].Owner.Addr {
+			t.Fatalf("%v is said to be at %q, but the catalog has %v", known[i].Range, addrs[got.Owner], now[i].Location)
+		}
+	}
+	return tenures[0] != nil
 }
