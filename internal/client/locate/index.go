@@ -20,12 +20,30 @@ type index struct {
 func newIndex(ranges int, start func(i int) []byte) index {
 	x := index{heads: make([]uint64, ranges-1), start: start}
 	if ranges > 1 {
-		x.prefix = start(1)[:keys.Shared(start(1), start(ranges-1))]
+		x.prefix = sharedByCuts(ranges, start)
 	}
 	for i := range x.heads {
 		x.heads[i] = head(start(i + 1)[len(x.prefix):])
 	}
 	return x
+}
+
+// splice is newIndex after the ranges from first to last have been replaced by others with the same keys.
+// Unless that changes the prefix, it reads only their starts: a client may learn of a million tablets, a thousand at a time.
+func (x *index) splice(first, last, ranges int, start func(i int) []byte) {
+	if ranges == 1 || !bytes.Equal(x.prefix, sharedByCuts(ranges, start)) {
+		*x = newIndex(ranges, start)
+		return
+	}
+	heads := make([]uint64, last-first+ranges-1-len(x.heads))
+	for i := range heads {
+		heads[i] = head(start(first + i + 1)[len(x.prefix):])
+	}
+	x.heads, x.start = slices.Replace(x.heads, first, last, heads...), start
+}
+
+func sharedByCuts(ranges int, start func(i int) []byte) []byte {
+	return start(1)[:keys.Shared(start(1), start(ranges-1))]
 }
 
 func head(key []byte) uint64 {

@@ -16,7 +16,7 @@ func (m *Map) addStretches(f *flight, request *wire.LocateRequest, ownPage int, 
 	const around = wire.MaxStretches / 2
 	first, last := m.tree.find(reach.Start).page, m.tree.findPlace(Place{Key: reach.End, Before: true}).page
 	for i := max(first, ownPage-around); i <= min(last, ownPage+around); i++ {
-		p := &m.tree.pages[i]
+		p := m.tree.pages[i]
 		from := sort.Search(len(p.entries), func(e int) bool { return keys.Range{Start: reach.Start}.Contains(p.start(e)) })
 		to := sort.Search(len(p.entries), func(e int) bool { return !keys.Below(p.start(e), reach.End) })
 		if i == ownPage || !slices.ContainsFunc(p.entries[from:to], func(e entry) bool { return e.known && !m.trusted(&e) }) {

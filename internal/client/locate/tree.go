@@ -37,7 +37,7 @@ type keyedEntry struct {
 // tree is a B-tree of two levels whose entries cover all keys exactly, so that
 // finding a key never has to look at an end.
 type tree struct {
-	pages []page
+	pages []*page
 	index index // Of the pages' first keys.
 }
 
@@ -47,12 +47,12 @@ type page struct {
 	index   index
 }
 
-func newPage(entries []keyedEntry) page {
+func newPage(entries []keyedEntry) *page {
 	size := 0
 	for i := range entries {
 		size += len(entries[i].start)
 	}
-	p := page{entries: make([]entry, len(entries)), keys: make([]byte, 0, size)}
+	p := &page{entries: make([]entry, len(entries)), keys: make([]byte, 0, size)}
 	for i, e := range entries {
 		p.keys = append(p.keys, e.start...)
 		p.entries[i], p.entries[i].keyEnd = e.entry, uint32(len(p.keys))
@@ -82,7 +82,7 @@ func (p *page) appendEntries(to []keyedEntry, from, end int) []keyedEntry {
 // spot is the position of an entry.
 type spot struct{ page, entry int }
 
-func newTree() tree { return tree{pages: []page{{entries: []entry{{}}}}} }
+func newTree() tree { return tree{pages: []*page{{entries: []entry{{}}}}} }
 
 func (t *tree) at(s spot) *entry { return &t.pages[s.page].entries[s.entry] }
 
@@ -162,7 +162,7 @@ func (t *tree) newest(s *spot, r keys.Range) (epoch uint64) {
 // becomes a hole, which keeps the epoch so that nothing older can fill it.
 func (t *tree) replace(r keys.Range, entries []keyedEntry) {
 	first, last := t.find(r.Start), t.findPlace(Place{Key: r.End, Before: true})
-	lastPage := &t.pages[last.page]
+	lastPage := t.pages[last.page]
 	all := t.pages[first.page].appendEntries(make([]keyedEntry, 0, first.entry+len(entries)+len(lastPage.entries)-last.entry+1), 0, first.entry)
 	if !bytes.Equal(t.start(first), r.Start) {
 		all = append(all, keyedEntry{entry{epoch: t.at(first).epoch}, t.start(first)})
@@ -173,12 +173,12 @@ func (t *tree) replace(r keys.Range, entries []keyedEntry) {
 	}
 	all = lastPage.appendEntries(all, last.entry+1, len(lastPage.entries))
 
-	pages := make([]page, (len(all)+maxPageEntries-1)/maxPageEntries)
+	pages := make([]*page, (len(all)+maxPageEntries-1)/maxPageEntries)
 	for i := range pages {
 		pages[i] = newPage(all[i*len(all)/len(pages) : (i+1)*len(all)/len(pages)])
 	}
 	t.pages = slices.Replace(t.pages, first.page, last.page+1, pages...)
 	if first.page != last.page || len(pages) > 1 {
-		t.index = newIndex(len(t.pages), func(i int) []byte { return t.pages[i].start(0) })
+		t.index.splice(first.page, last.page, len(t.pages), func(i int) []byte { return t.pages[i].start(0) })
 	}
 }

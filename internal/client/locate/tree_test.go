@@ -144,6 +144,16 @@ func BenchmarkRefresh(b *testing.B) {
 	}
 }
 
+func BenchmarkLearnAMillionTablets(b *testing.B) {
+	answers := slices.Collect(slices.Chunk(locations(1, func(i int) string { return fmt.Sprint(i % 600) }, evenBounds(1_200_000)), wire.MaxLocations))
+	for b.Loop() {
+		m := NewMap(NewDirectory(nil, nil), 2)
+		for _, answer := range slices.Backward(answers) {
+			m.install(answer, 1)
+		}
+	}
+}
+
 func BenchmarkRoute(b *testing.B) {
 	shapes := map[string]func(device, t uint64) []byte{
 		"binary": func(d, t uint64) []byte {
