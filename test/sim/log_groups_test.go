@@ -103,6 +103,19 @@ func TestAGroupsLogsShareSyncsThroughStallsAndWithAZoneDown(t *testing.T) {
 	})
 }
 
+func TestDisksThatAreAllSlowSeldomNeedAWitness(t *testing.T) {
+	withLogGroup(t, func(g *logGroup) {
+		defer toEach(g.stores, func(n *node) func() { return n.SlowDisk(12 * time.Millisecond) })()
+		time.Sleep(4 * time.Second)
+		g.beats.Store(0)
+		g.hearings.Store(0)
+		time.Sleep(5 * time.Second)
+		if records := g.beats.Load() * int64(len(g.servers)); g.hearings.Load() >= records/5 {
+			t.Errorf("%d records called witnesses %d times", records, g.hearings.Load())
+		}
+	})
+}
+
 func TestAHotLogIsWrittenOnce(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		var journaled atomic.Int64

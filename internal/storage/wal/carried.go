@@ -31,7 +31,7 @@ func (w *Writer) handOver(c *Carriage, record storefmt.Record, now time.Time) bo
 	}
 	l := w.open[0]
 	fit := func(r *replica) bool {
-		return r.quiet && r.created && r.live() && (r.appendOwed.IsZero() || now.Sub(r.appendOwed) < lateAfter)
+		return r.quiet && r.created && r.live() && !r.late(now)
 	}
 	if !slices.ContainsFunc(l.replicas, fit) {
 		return false
@@ -59,20 +59,21 @@ func (w *Writer) handOver(c *Carriage, record storefmt.Record, now time.Time) bo
 
 // End takes the bytes that each of the parcel's holders has acknowledged, or nil if the relay has not said. It may be called again.
 func (c *Carriage) End(acknowledged []int64) {
+	if !c.Wanted() {
+		return
+	}
+	w := c.replicas[0].writer
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for i, r := range c.replicas {
 		if i < len(acknowledged) && acknowledged[i] >= c.Parcel.Extent.End() {
-			r.onSynced(acknowledged[i])
+			r.noteSynced(acknowledged[i])
 		} else {
-			r.resend()
+			r.recall()
+			r.sendMore.Raise()
 		}
 	}
-}
-
-func (r *replica) resend() {
-	r.writer.mu.Lock()
-	defer r.writer.mu.Unlock()
-	r.recall()
-	r.sendMore.Raise()
+	w.acknowledge() // Only now, or a third copy that has answered could be taken for late.
 }
 
 // recall queues the records that a relay has, and the node is not known to. It needs Writer.mu.

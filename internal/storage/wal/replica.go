@@ -238,9 +238,18 @@ func (r *replica) receive(call *rpc.Call) error {
 }
 
 func (r *replica) onSynced(synced int64) {
-	w, l := r.writer, r.link
+	w := r.writer
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	r.timeAnswer(synced)
+	if r.noteSynced(synced); slices.Contains(w.open, r.link) {
+		w.acknowledge()
+	}
+}
+
+// noteSynced needs Writer.mu.
+func (r *replica) noteSynced(synced int64) {
+	w, l := r.writer, r.link
 	if !r.created {
 		r.created = true
 		w.review.Raise()
@@ -250,9 +259,7 @@ func (r *replica) onSynced(synced int64) {
 		r.appendOwed = time.Now()
 	}
 	r.skipSynced()
-	if slices.Contains(w.open, l) {
-		w.acknowledge()
-	} else {
+	if !slices.Contains(w.open, l) {
 		r.retire()
 	}
 }

@@ -24,11 +24,6 @@ import (
 // A segment that leaves a node out needs none. Its record says that both copies have everything, so no seal believes one alone.
 
 const (
-	// thirdCopyWait is how long the third copy has, after the second, before storage nodes are asked.
-	// The registry, which all logs share, is asked after twice that at the earliest.
-	thirdCopyWait = 5 * time.Millisecond
-	// A copy that has owed an answer for lateAfter is not waited for at all.
-	lateAfter = 20 * time.Millisecond
 	// witnessHedge is how long each rank of witnesses has before the next is asked too, and the pause after a failure.
 	witnessHedge = 50 * time.Millisecond
 	// witnessTimeout is how long they all have. A log that then goes without leaves them alone for a progressPause.
@@ -228,8 +223,8 @@ func (w *Writer) witnessed(l *activeSegment) int64 {
 
 // askWitnesses calls those whose turn has come, and sets the alarm for the others.
 func (w *Writer) askWitnesses(l *activeSegment, laggard int, mustHave bool, now time.Time) {
-	wait := thirdCopyWait
-	if r := l.replicas[laggard]; !r.live() || now.Sub(r.appendOwed) >= lateAfter {
+	wait := w.copyTimes.ThirdCopyWait() // The registry, which all logs share, is asked after twice that at the earliest.
+	if r := l.replicas[laggard]; !r.live() || r.late(now) {
 		wait = 0
 	}
 	var turns [lastResort + 1]time.Time

@@ -64,7 +64,8 @@ type Writer struct {
 	alarm      *time.Timer   // Rings when it is time to turn to a witness, or to release records.
 	progressed notify.Signal // A node has synced more.
 
-	asked atomic.Uint64 // Counts the calls of Confirm.
+	copyTimes CopyTimes
+	asked     atomic.Uint64 // Counts the calls of Confirm.
 
 	// These change only under mu. Invariant: settled <= durable <= last.
 	settled   atomic.Uint64 // Records up to this one may be acknowledged: see zeroed.

@@ -14,8 +14,6 @@ import (
 const (
 	// stragglerWait is how long parcels wait for the next owner's, before they go without the rest.
 	stragglerWait = 2 * time.Millisecond
-	// thirdCopyWait is how long the last holders have, once every parcel has a quorum. Owners then turn to their witnesses.
-	thirdCopyWait = 5 * time.Millisecond
 	// carryTimeout is how long a relay waits for storage nodes. An owner waits twice that for its relay. It then sends the record itself.
 	carryTimeout = 50 * time.Millisecond
 	// callTimeout bounds a call that nobody waits for any more. Breaking it off costs its connection.
@@ -98,7 +96,7 @@ func (c *carrier) ship() {
 			byHolder[h] = append(byHolder[h], p)
 		}
 	}
-	answered := make(chan consignment, len(byHolder))
+	answered, began := make(chan consignment, len(byHolder)), time.Now()
 	for h, parcels := range byHolder {
 		go func() { answered <- consignment{parcels, h, c.relay.consign(h, parcels)} }()
 	}
@@ -116,7 +114,8 @@ func (c *carrier) ship() {
 		}
 		if !hurried && !slices.ContainsFunc(s.parcels, func(p *parcel) bool { return lacksQuorum(&p.Parcel, p.acknowledged, p.Extent.End()) }) {
 			hurried = true
-			limit.Reset(thirdCopyWait)
+			c.relay.copyTimes.Add(time.Since(began))
+			limit.Reset(c.relay.copyTimes.ThirdCopyWait()) // Owners then turn to their witnesses.
 		}
 	}
 }

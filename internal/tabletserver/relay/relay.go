@@ -20,6 +20,7 @@ import (
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/wal"
 )
 
 // beatEvery is the time between a busy relay's calls to one owner. The cost of a group is nearly inverse to it, and a batch may take 50 ms.
@@ -67,7 +68,8 @@ type Relay struct {
 	unanswered  int       // Beats that have been sent, and are not over.
 	answeredAt  time.Time // When one was last over.
 
-	held atomic.Int64 // See maxHeldBytes.
+	copyTimes wal.CopyTimes
+	held      atomic.Int64 // See maxHeldBytes.
 
 	beats, rows, refused, unknown, carried atomic.Int64
 }

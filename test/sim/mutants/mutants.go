@@ -376,7 +376,7 @@ var mutants = []mutant{
 	},
 	{
 		"believe a relay that has not heard from a storage node", "internal/storage/wal/carried.go",
-		"r.resend()", "r.onSynced(c.Parcel.Extent.End())",
+		"r.recall()", "r.noteSynced(c.Parcel.Extent.End())",
 		[]string{"TestCarriedWritesStayPromptWithoutSomeStorageNodes"},
 	},
 	{
