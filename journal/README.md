@@ -90,6 +90,10 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [820](820-one-journal-on-each-storage-node.md) One journal on each storage node, and a group's quiet logs together
 - [821](821-a-beat-that-costs-no-throughput.md) A log sends on the longest beat that costs no throughput
 - [822](822-what-storage-costs-without-writes.md) Idle storage nodes and logs, cold starts, and open files
+- [928](928-one-processor-for-a-lightly-loaded-server.md) A lightly loaded server runs on one of Go's processors
+- [929](929-the-first-second-with-a-zone-down.md) The first second with a zone down
+- [930](930-a-third-copy-on-slow-disks.md) How long a third copy has on slow disks
+- [931](931-record-of-recovery-of-a-quiet-log.md) A record of the recovery of a quiet log
 - [330](330-a-disk-that-comes-back.md) A disk that comes back is believed again
 - [331](331-a-seal-does-not-wait-for-a-hung-disk.md) A seal does not wait a minute for a hung disk
 - [332](332-writes-larger-than-the-room-left.md) Writes that are larger than the room left
