@@ -94,6 +94,10 @@ func TestARelayCannotAppendToAFencedLog(t *testing.T) {
 	f := startQuiet(t, 0)
 	position, c := f.handOverNext()
 	f.seal()
+	for _, h := range c.Parcel.Holders { // A seal may return when it has fenced only two.
+		_, err := storerpc.Fence.Call(f.ctx, f.files.Pool(), h.Addr, &storerpc.FenceRequest{To: h.To, Name: c.Parcel.Extent.Name})
+		f.must(err)
+	}
 	acknowledged := f.carry(c, always)
 	for _, bytes := range acknowledged {
 		if bytes > c.Parcel.Extent.Offset {
