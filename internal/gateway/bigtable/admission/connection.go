@@ -22,10 +22,10 @@ const greetingTimeout = 2 * time.Minute
 
 // Serve accepts connections, and makes room for each, until the server is stopped or the listener is closed. It stops making room when ctx ends.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
-	defer context.AfterFunc(s.accepting, func() { _ = l.Close() })()
 	if s.tls != nil {
 		l = s.handshakes.Limit(l)
 	}
+	defer context.AfterFunc(s.accepting, func() { _ = l.Close() })()
 	var retry backoff.Backoff
 	for {
 		accepted, err := l.Accept()
