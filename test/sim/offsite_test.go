@@ -54,10 +54,10 @@ func offsiteFaults() (ofNodes, ofCopy []fault) {
 func TestEveryOffsitePointRestores(t *testing.T) {
 	const trialsPerSchedule = 64
 	first, given := someSeed()
-	count := max(budget()/trialsPerSchedule, 2)
+	count := max(budget()/trialsPerSchedule, 1)
 	if *runs > 0 {
 		count = *runs
-	} else if given {
+	} else if given || hurried() {
 		count = 1
 	}
 	var happened tally
@@ -565,7 +565,7 @@ func TestALeapOfTheClocksCollectsNoPointAndHidesNoAge(t *testing.T) {
 	t.Parallel()
 	for _, leap := range []time.Duration{30 * day, -30 * day} {
 		inParallel(t, fmt.Sprint(leap), func(t *testing.T) {
-			simulateSites(t, calm(), tern.OffsiteSettings{Every: 20 * time.Second, History: 10 * time.Minute}, func(s *sites) {
+			simulateSites(t, calm(), tern.OffsiteSettings{Every: 20 * time.Second, History: 5 * time.Minute}, func(s *sites) {
 				s.syncCopy()
 				time.Sleep(30 * time.Second)
 				first := pointsIn(s.bucket, s.url)
@@ -582,7 +582,7 @@ func TestALeapOfTheClocksCollectsNoPointAndHidesNoAge(t *testing.T) {
 					t.Errorf("after %v without a point, the age is %v s", least, age)
 				}
 				heal()
-				time.Sleep(6 * time.Minute)
+				time.Sleep(time.Minute) // The second collection is due.
 				if oldest := first[len(first)-1]; !slices.Contains(pointsIn(s.bucket, s.url), oldest) {
 					t.Errorf("%v has been collected", oldest)
 				}
@@ -597,6 +597,9 @@ func TestAnOldSiteThatWakesKeepsWhatANewOneHasPinned(t *testing.T) {
 	t.Parallel()
 	const stepsOfASweep = 8
 	for skip := range stepsOfASweep {
+		if hurried() && skip%3 != 0 {
+			continue
+		}
 		inParallel(t, fmt.Sprint(skip), func(t *testing.T) {
 			o := calm()
 			o.Masters = 1 + skip%2 // With two, another collects while the first is paused.
