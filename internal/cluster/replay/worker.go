@@ -71,6 +71,8 @@ type Worker struct {
 	Config
 	ctx             context.Context
 	cutting, saving *semaphore.Weighted
+	// importing takes the place of cutting for the logs of an off-site copy, so that no dead server's waits for a bucket.
+	importing *semaphore.Weighted
 
 	mu      sync.Mutex // Guards the fields below.
 	tasks   map[string]*SplitTask
@@ -80,7 +82,10 @@ type Worker struct {
 // NewWorker returns a worker that lasts as long as ctx.
 func NewWorker(ctx context.Context, c Config) *Worker {
 	cores := int64(c.Cores)
-	return &Worker{Config: c, ctx: ctx, cutting: semaphore.NewWeighted(cores), saving: semaphore.NewWeighted(cores), tasks: map[string]*SplitTask{}}
+	return &Worker{
+		Config: c, ctx: ctx, tasks: map[string]*SplitTask{},
+		cutting: semaphore.NewWeighted(cores), saving: semaphore.NewWeighted(cores), importing: semaphore.NewWeighted(cores),
+	}
 }
 
 // share returns one replay's part of an amount.
@@ -98,14 +103,18 @@ func (w *Worker) share(total int64) int64 {
 
 // cut reads a segment, and returns a piece for each worker.
 func (w *Worker) cut(ctx context.Context, plan *Plan, segment, worker int) ([]piece, error) {
-	if err := w.cutting.Acquire(ctx, 1); err != nil {
+	turns, what := w.cutting, "a dead server's log (if no copy will return, tern accept-loss gives up what is missing)"
+	if plan.Segments[segment].File.Volume.Offsite() {
+		turns, what = w.importing, "a log of an off-site copy"
+	}
+	if err := turns.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer w.cutting.Release(1)
+	defer turns.Release(1)
 	ls := newSplitter(plan, worker)
 	ls.now, ls.spare, ls.task = w.Now(), w.takeSorter(), w.Scheduler.Begin(ctx)
 	if err := w.Read(ctx, plan.Segments[segment], ls.add); err != nil {
-		return nil, fmt.Errorf("replaying a dead server's log (if no copy will return, tern accept-loss gives up what is missing): %w", err)
+		return nil, fmt.Errorf("replaying %s: %w", what, err)
 	}
 	ls.sort()
 	w.keepSorter(ls.spare)
