@@ -118,7 +118,7 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 				return nil, err
 			}
 		}
-		if string(method) == string(wire.CreateTable) {
+		if string(method) == string(wire.CreateTable) || string(method) == string(wire.DropTable) {
 			if err := l.offsite.AwaitFoundingTables(ctx); err != nil {
 				return nil, err
 			}

@@ -355,7 +355,10 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 	l.collector = filegc.Start(l.Term, l.serverMgr, l.replicationMgr,
 		filegc.Config{Pause: l.master.CollectEvery, Boot: l.master.boot(), Hold: l.master.BucketHold})
 	l.offsite = offsitemgr.Start(l.Term, offsitemgr.Config{
-		Servers: l.serverMgr, Assigner: l.assigner, Tables: l.tables, Collector: l.collector, ReadSettings: l.readSettings,
+		Servers: l.serverMgr, Assigner: l.assigner, Tables: l.tables, Collector: l.collector, Clock: l.master.Clock, ReadSettings: l.readSettings,
+		NotePlace: func(ctx context.Context) (bool, error) {
+			return l.Registry.NotePlace(ctx, l.master.Name, l.master.Place)
+		},
 	})
 	l.Repeat("reading the settings", settingsEvery, l.readSettings)
 

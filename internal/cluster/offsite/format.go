@@ -88,6 +88,7 @@ type Point struct {
 	Settings  wire.Settings
 	Instances wire.Instances
 	Time      clock.Record // No row was committed under a later one.
+	FirstTime clock.Record // That when the round began.
 	Parts     []Object
 	Sources   []Source
 }

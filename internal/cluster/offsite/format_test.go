@@ -43,8 +43,9 @@ func TestStoredPointsAndPartsOpenAndDamageIsFound(t *testing.T) {
 		Tables:   []schema.Table{{ID: 7, Name: "t", Version: 1, Families: schema.Families{{Name: "f", Born: 1}}}},
 		Tokens:   []registry.Token{{Token: access.Token{Name: "reader"}, Hash: access.HashOf("secret")}},
 		Settings: wire.Settings{TabletBytes: 9}, Instances: wire.Instances{Names: []string{"i"}},
-		Time:  clock.Record{Run: 5, History: clock.History{Steps: []clock.Step{{Kind: clock.Move, Run: 4, Offset: 6}}}},
-		Parts: []Object{{Kind: Parts, Writer: 4, Seq: 5}}, Sources: []Source{{ids.FirstOffsite, "s3://far/x", "pins/p"}},
+		Time:      clock.Record{Run: 5, History: clock.History{Steps: []clock.Step{{Kind: clock.Move, Run: 4, Offset: 6}}}},
+		FirstTime: clock.Record{Run: 3},
+		Parts:     []Object{{Kind: Parts, Writer: 4, Seq: 5}}, Sources: []Source{{ids.FirstOffsite, "s3://far/x", "pins/p"}},
 	})
 	goldenOpens(t, "part", &Part{
 		Tablets: []Tablet{{Span: Span{Table: 7, Range: between("a", "b")}, After: 3, Row: RowRef{Pack: Object{Kind: Rows, Writer: 4, Seq: 6}, Offset: 1, Length: 2, Sum: 3}}},

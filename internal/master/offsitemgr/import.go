@@ -238,8 +238,14 @@ func (in *importer) convert(row *catalog.Row, p piece, table schema.Table) error
 		file.Volume = volume
 	}
 
-	row.Contents = row.Contents.Reach(&in.point.Time)
-	horizon := in.point.Time.Horizon(row.Contents.Families.AppendAges(nil)).Micros
+	// The row's rules may have ended at any moment of the round, so only what had expired at its beginning is known to be gone.
+	record := &in.point.FirstTime
+	if row.Contents.Steps > len(record.Steps) { // It was committed later, and the time may have been set back in between.
+		record = &in.point.Time
+	} else {
+		row.Contents = row.Contents.Reach(record)
+	}
+	horizon := cmp.Or(row.Contents.Reached.Micros, record.Time())
 	if in.source.Origin == nil { // As for a backup: the cluster's time has gone on, and no clock that has been ahead since counts.
 		row.Contents = row.Contents.InBackup(horizon)
 		row.Contents.Steps = len(in.Time.Record().Steps)

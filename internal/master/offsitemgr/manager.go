@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/cluster/offsite"
@@ -41,8 +42,11 @@ type Config struct {
 	Assigner  *assign.Assigner
 	Tables    *tables.Manager
 	Collector *filegc.Collector
+	Clock     clock.Machine
 	// ReadSettings has the leader go by the settings that etcd has.
 	ReadSettings func(context.Context) error
+	// NotePlace is registry.NotePlace for this master.
+	NotePlace func(context.Context) (noted bool, _ error)
 }
 
 // Manager is safe for concurrent use.
@@ -207,7 +211,8 @@ func (m *Manager) StartCopy(ctx context.Context, request *wire.StartOffsiteReque
 
 // folderUnder returns the cluster's present folder if the URL names it or its parent, and otherwise a new one.
 func (m *Manager) folderUnder(ctx context.Context, url string) (offsite.Folder, error) {
-	if _, err := offsite.Open(m.Files, url); err != nil {
+	parent, err := offsite.Open(m.Files, url)
+	if err != nil {
 		return offsite.Folder{}, err
 	}
 	record, err := m.readRecord(ctx)
@@ -216,6 +221,14 @@ func (m *Manager) folderUnder(ctx context.Context, url string) (offsite.Folder, 
 	}
 	if record.URL != "" && (url == record.URL || url == record.URL[:strings.LastIndexByte(record.URL, '/')]) {
 		return offsite.Open(m.Files, record.URL)
+	}
+	if record.Running() { // A slip of the hand would leave the cluster without new points until every file has been sent again.
+		return offsite.Folder{}, errs.New(errs.Precondition, "the cluster is being copied to %s: give that URL, or run tern offsite stop first "+
+			"to leave that copy for good and send everything again", record.URL)
+	}
+	// The outer copy will be deleted with all that is in it. Any failure here shows again when the new folder is tried.
+	if _, err := parent.Newest(ctx, math.MaxInt64); err == nil {
+		return offsite.Folder{}, errs.New(errs.Precondition, "%s is itself a copy, which this cluster cannot continue: give its parent's URL to begin a new one", url)
 	}
 	cluster, err := m.Registry.ClusterID(ctx)
 	if err != nil {
@@ -240,6 +253,9 @@ func (m *Manager) StopCopy(ctx context.Context, _ *rpc.None) (*rpc.None, error) 
 // requireHome keeps a cluster that was started from a copy of another's disks out of that one's folder.
 func (m *Manager) requireHome(ctx context.Context) error {
 	home, err := m.Registry.Home(ctx)
+	if err == nil && !home.Owns { // After a restart, this master may have yet to note that it has not moved.
+		home.Owns, err = m.NotePlace(ctx)
+	}
 	if err == nil && !home.Owns {
 		err = errs.New(errs.Precondition, "no master is known to be on the machine and in the folder where it last ran, so this may be a copy of a cluster. "+
 			"If it is, stop it. If it is the only one, run tern confirm-recovery --claim-bucket")

@@ -55,7 +55,8 @@ func (m *Manager) finishFounding() {
 }
 
 // AwaitFoundingTables fails with errs.Busy while the restore of a founding has yet to make its tables.
-// A program that makes its table if that is missing would take the name, and find no rows.
+// A program that makes its table if that is missing would take the name, and find no rows. A table that was dropped
+// would be made again, and a point would pass for a copy of the whole cluster.
 func (m *Manager) AwaitFoundingTables(ctx context.Context) error {
 	const timeout = 2 * time.Second
 	select {
@@ -64,10 +65,25 @@ func (m *Manager) AwaitFoundingTables(ctx context.Context) error {
 	case <-ctx.Done():
 	case <-time.After(timeout):
 	}
-	return errs.New(errs.Busy, "no table can be made until any restore from an off-site copy has made its own: tern offsite status says more")
+	return errs.New(errs.Busy, "this waits until any restore from an off-site copy has made its tables: tern offsite status says more")
 }
 
 func (m *Manager) restoreCluster(ctx context.Context, source registry.Source) error {
+	if !source.Origin.Imported {
+		if err := m.importCluster(ctx, source); err != nil {
+			return err
+		}
+	}
+	m.setFounded()
+	m.locked(func() { m.restoreFailure = nil })
+	if err := m.awaitServed(ctx, source.Volume); err != nil {
+		return err
+	}
+	return m.AsLeader.ChangeSource(ctx, source.Volume, func(s *registry.Source) { s.Origin.Serving = true })
+}
+
+// importCluster makes the tables that are missing. None has been dropped: see AwaitFoundingTables.
+func (m *Manager) importCluster(ctx context.Context, source registry.Source) error {
 	if err := m.importing.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -91,12 +107,7 @@ func (m *Manager) restoreCluster(ctx context.Context, source registry.Source) er
 	if err := in.makeTables(ctx, lacking, lacking); err != nil {
 		return err
 	}
-	m.setFounded()
-	m.locked(func() { m.restoreFailure = nil })
-	if err := m.awaitServed(ctx, source.Volume); err != nil {
-		return err
-	}
-	return m.AsLeader.ChangeSource(ctx, source.Volume, func(s *registry.Source) { s.Origin.Serving = true })
+	return m.AsLeader.ChangeSource(ctx, source.Volume, func(s *registry.Source) { s.Origin.Imported = true })
 }
 
 // configure takes the settings from the point, and the tokens from the copy's newest, so that none comes back that was revoked.

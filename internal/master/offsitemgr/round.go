@@ -47,6 +47,7 @@ type takenPoint struct {
 	name       offsite.PointName
 	generation uint64
 	began      time.Time
+	beganWall  int64 // By this machine's clock.
 }
 
 // outcome is how a round went.
@@ -141,8 +142,15 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 	if err != nil {
 		return err
 	}
-	last := registry.LastPoint{BeganRun: m.run()}
+	if err := m.AwaitFoundingTables(ctx); err != nil {
+		return err
+	}
+	last, beganWall := registry.LastPoint{BeganRun: m.run()}, m.Clock.Wall()
 	last.Began = m.Time.Now().UnixMicro()
+	watermark, err := m.Registry.Watermark(ctx)
+	if err != nil {
+		return err
+	}
 	if err := m.checkFolder(ctx, record, folder); err != nil {
 		return err
 	}
@@ -151,6 +159,7 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 	if err != nil {
 		return err
 	}
+	point.FirstTime = watermark.Record
 	point.Began, point.Ended = last.Began, max(m.Time.Now().UnixMicro(), last.Began)
 
 	name := offsite.PointName{Ended: point.Ended, Run: m.run(), Token: rand.Uint64()}
@@ -174,7 +183,7 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 	if _, err := m.changeUnlessRestarted(ctx, record, func(o *registry.Offsite) { o.Last = last }); err != nil {
 		return errs.New(errs.Busy, "%w", err)
 	}
-	m.locked(func() { m.newest = takenPoint{point.OffsitePoint, name, record.Generation, began} })
+	m.locked(func() { m.newest = takenPoint{point.OffsitePoint, name, record.Generation, began, beganWall} })
 	return nil
 }
 

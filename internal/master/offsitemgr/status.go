@@ -17,18 +17,18 @@ import (
 // overdueAfter is by how much a point may be late before the status asks for a person. It outlasts the recovery of a server.
 const overdueAfter = 2 * time.Minute
 
-// age returns the time since the newest complete point began, by whichever of three clocks says most.
-// The run count misses outages, the time of day can be set back, and this process's clock began with the term.
+// age returns the time since the newest complete point began, by whichever of four clocks says most. The run count misses outages,
+// the cluster time shows a pause of all machines only later, the time of day can be set back, and this process's clock began with the term.
 func (m *Manager) age() (_ time.Duration, known bool) {
-	now, run := m.Time.Now().UnixMicro(), m.run()
+	now, run, wall := m.Time.Now().UnixMicro(), m.run(), m.Clock.Wall()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	last := m.record.Last
-	age := time.Duration(max(now-last.Began, run-last.BeganRun)) * time.Microsecond
-	if last.Number != 0 && m.newest.name.Number == last.Number {
-		age = max(age, time.Since(m.newest.began))
+	elapsed, beganWall := time.Duration(0), last.Began
+	if m.newest.name.Number != 0 {
+		elapsed, beganWall = time.Since(m.newest.began), m.newest.beganWall
 	}
-	return age, last.Number != 0
+	return max(elapsed, time.Duration(max(now-last.Began, run-last.BeganRun, wall-beganWall))*time.Microsecond), last.Number != 0
 }
 
 // copyStatus is Status without the restores.

@@ -83,6 +83,7 @@ type Origin struct {
 	Point      wire.OffsitePoint
 	Instances  wire.Instances // Of the old cluster, its own included.
 	Configured bool           `json:",omitzero"` // The cluster has the tokens and the settings.
+	Imported   bool           `json:",omitzero"` // All the tables have been made.
 	Serving    bool           `json:",omitzero"`
 }
 
