@@ -301,3 +301,19 @@ func TestConnectionsShareWritesAndNoneHoldsUpTheOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestCallersWhoAwaitEachAnswerDoNotWaitForTheBeat(t *testing.T) {
+	withMerging(t, func(t *testing.T, cluster *wiretest.Cluster, put func(context.Context, int) error) {
+		const callers, each, commit = 16, 100, 700 * time.Microsecond
+		began := time.Now()
+		cluster.Applied = func(string) error { time.Sleep(commit); return nil }
+		together(callers, func(i int) {
+			for range each {
+				wantCode(t, "a write", put(t.Context(), i), codes.OK)
+			}
+		})
+		if took := time.Since(began); took > 2*each*commit {
+			t.Errorf("they took %v", took)
+		}
+	})
+}

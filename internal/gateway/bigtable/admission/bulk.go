@@ -17,7 +17,7 @@ import (
 // served alone from the start, like a large one. So none waits for another's tablet to move or recover.
 const (
 	// A round begins at once if under promptCalls are being written, so a few writers never wait. Otherwise it
-	// waits until it is half as large as those, or for the next beat.
+	// waits for the next beat, or until it is as large as those: callers who await each answer have then all come back.
 	promptCalls = 8
 	// A busy log sends single rows at each multiple of gatherBeat. Rounds begin gatherLead earlier, and so mostly wait here instead of there.
 	gatherBeat = 3 * time.Millisecond
@@ -173,7 +173,7 @@ func (q *bulkQueue) gathers(now time.Time) bool {
 	if now.Sub(q.peakAt) <= peakLife {
 		busy = q.peak
 	}
-	return busy >= promptCalls && 2*q.waiting < busy
+	return busy >= promptCalls && q.waiting < busy
 }
 
 // finished is told of calls that are no longer being written in bulk, and begins the next rounds if they are due.

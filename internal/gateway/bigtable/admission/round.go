@@ -182,6 +182,7 @@ func (m *merge) run(unsent error) {
 	} else if outcomes, final = m.write(); outcomes == nil {
 		outcomes = make([]error, len(m.Members()))
 	}
+	m.round.server.finished(len(m.Members())) // First, or a caller who is quick to come back would count twice.
 	for _, b := range m.batches {
 		m.answer(b, outcomes, final)
 		outcomes = outcomes[len(b.calls):]
@@ -209,7 +210,7 @@ func (m *merge) answer(b *batch, outcomes []error, final bool) {
 			unsent = append(unsent, unsentAnswer{a, message})
 		}
 	}
-	if s.finished(len(b.calls)); len(refused)+len(unsent) == 0 {
+	if len(refused)+len(unsent) == 0 {
 		b.finish(nil, nil)
 	} else {
 		s.spawn(func() { b.finish(unsent, refused) })
