@@ -330,6 +330,9 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [792](792-the-check-of-the-logs-end.md) The check of the log's end: notes and rolls that etcd undoes, and a witness without its disk
 - [900](900-the-check-of-the-journal.md) The check of the storage nodes' journal
 - [910](910-the-check-of-changed-tests.md) The check of changed tests
+- [957](957-one-queue-for-a-gateway.md) The small writes of all a gateway's connections share a round
+- [958](958-rows-with-the-same-columns.md) Rows with the same columns are handled as rows
+- [959](959-what-did-not-pay-for-tidy-and-cold-rows.md) Tidy rows and cold days: what did not pay
 - [796](796-the-check-of-tablets-under-a-lag.md) The check of tablets under a lag: three races with a change of rules, appends, replay and tiering
 - [797](797-the-check-of-backups-under-wrong-clocks.md) The check of backups under wrong clocks: two restores that returned expired cells, and an early deletion
 - [793](793-the-check-of-time.md) The check of time: old records, trust in NTP, a server behind a relay, and the limits
