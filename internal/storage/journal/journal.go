@@ -94,6 +94,9 @@ func (w *Writer) Write(records []byte) error {
 	at := w.end
 	if w.end += int64(len(records)); w.end > w.size {
 		ahead := min(w.end, growBytes)
+		if len(records) >= growBytes/4 { // Zeros would double the bytes of such commits, and spare few of them a change of length.
+			ahead = 0
+		}
 		records, w.size = append(records, make([]byte, ahead)...), w.end+ahead
 	}
 	if _, err := w.records.WriteAt(records, at); err != nil {
