@@ -31,7 +31,7 @@ func (w *Writer) handOver(c *Carriage, record storefmt.Record, now time.Time) bo
 	}
 	l := w.open[0]
 	fit := func(r *replica) bool {
-		return r.quiet && r.created && r.live() && !r.late(now)
+		return r.quiet && r.created && r.live() && (!r.late(now) || r.synced >= l.onTwo()) // If all are slow, more calls would not help.
 	}
 	if !slices.ContainsFunc(l.replicas, fit) {
 		return false

@@ -231,6 +231,8 @@ func (r *Relay) schedule(b *beat) {
 	case r.usualWrites >= manyWrites && 2*float64(r.lastWrites) < r.usualWrites:
 		pause = fullBeatEvery // Most writers have just missed a beat, waiting for the one before.
 	}
+	// Beats that overlap cost as much as any, and would make a busy group slower still.
+	pause = max(pause, time.Duration(min(r.unanswered, 2))*beatEvery)
 	if b.timer == nil || pause < b.pause && b.timer.Stop() {
 		b.pause, b.timer = pause, time.AfterFunc(time.Until(r.dueAt(pause)), r.sendBeat)
 	}
@@ -290,5 +292,7 @@ func (r *Relay) sendBeat() {
 	defer r.mu.Unlock()
 	r.unanswered--
 	r.answeredAt = time.Now()
-	close(b.over)
+	if close(b.over); r.next != nil {
+		r.schedule(r.next)
+	}
 }
