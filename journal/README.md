@@ -53,6 +53,8 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [841](841-rows-not-cells-and-templates.md) Rows in place of cells, and templates for text
 - [842](842-reads-that-nobody-had-timed.md) Reads that nobody had timed
 - [843](843-cold-days-and-many-tablets.md) Cold days and many tablets: what did not pay
+- [958](958-rows-with-the-same-columns.md) Rows with the same columns are handled as rows
+- [959](959-what-did-not-pay-for-tidy-and-cold-rows.md) Tidy rows and cold days: what did not pay
 - [844](844-the-check-of-the-reductions.md) The check of the reductions
 - [845](845-a-record-of-schemas-and-fleets.md) A record of schemas and fleets, before and after
 - [834](834-the-check-of-the-reads.md) The check of the faster reads
@@ -171,6 +173,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [850](850-grpc-on-a-framer.md) The gateway serves gRPC on an HTTP/2 framer
 - [851](851-small-writes-are-merged.md) A connection's small writes are merged
 - [852](852-chunks-and-cheaper-calls.md) One encoder for chunks, and cheaper native calls
+- [957](957-one-queue-for-a-gateway.md) The small writes of all a gateway's connections share a round
 - [853](853-the-check-of-the-relays.md) The check of the relays and the cache of locations
 - [870](870-reductions-on-the-owners.md) Counts, latest rows and series run on the tablets' owners
 - [871](871-an-http-write-is-confirmed-by-a-redirect.md) An HTTP write is confirmed by a redirect
@@ -330,9 +333,6 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [792](792-the-check-of-the-logs-end.md) The check of the log's end: notes and rolls that etcd undoes, and a witness without its disk
 - [900](900-the-check-of-the-journal.md) The check of the storage nodes' journal
 - [910](910-the-check-of-changed-tests.md) The check of changed tests
-- [957](957-one-queue-for-a-gateway.md) The small writes of all a gateway's connections share a round
-- [958](958-rows-with-the-same-columns.md) Rows with the same columns are handled as rows
-- [959](959-what-did-not-pay-for-tidy-and-cold-rows.md) Tidy rows and cold days: what did not pay
 - [796](796-the-check-of-tablets-under-a-lag.md) The check of tablets under a lag: three races with a change of rules, appends, replay and tiering
 - [797](797-the-check-of-backups-under-wrong-clocks.md) The check of backups under wrong clocks: two restores that returned expired cells, and an early deletion
 - [793](793-the-check-of-time.md) The check of time: old records, trust in NTP, a server behind a relay, and the limits
