@@ -245,17 +245,18 @@ func TestSmallWritesAreStillMergedAfterOneSyncHasAnsweredThemAll(t *testing.T) {
 	})
 }
 
-// rudeConn lets a test speak out of turn on a caller's socket, or silence it at its next answer to a ping.
+// rudeConn lets a test speak out of turn on a caller's socket, or spoil its answers to pings.
 type rudeConn struct {
 	net.Conn
-	ignoresPings, mute atomic.Bool
+	ignoresPings atomic.Bool
 }
 
 func (c *rudeConn) Write(p []byte) (int, error) {
-	pingAnswer := []byte{0, 0, 8, byte(http2.FramePing), byte(http2.FlagPingAck)}
-	if c.mute.Load() || c.ignoresPings.Load() && bytes.Contains(p, pingAnswer) {
-		c.mute.Store(true)
-		return len(p), nil
+	pingAnswer := []byte{0, 0, 8, byte(http2.FramePing), byte(http2.FlagPingAck), 0, 0, 0, 0}
+	if at := bytes.Index(p, pingAnswer); at >= 0 && c.ignoresPings.Load() {
+		const unknownType = 0xee
+		p = bytes.Clone(p)
+		p[at+3] = unknownType
 	}
 	return c.Conn.Write(p)
 }
@@ -290,7 +291,7 @@ func TestConnectionsShareWritesAndNoneHoldsUpTheOthers(t *testing.T) {
 				err := putSingle(ctx, gateways[i%connections], wiretest.Table, row, "v", false)
 				if i%connections > 0 && (err != nil || time.Since(sent) > 4*beat || len(cluster.Values(row)) != 1) {
 					t.Errorf("beside a caller that %s, write %d took %v: %v", name, i, time.Since(sent), err)
-				} else if i%connections == 0 && (err == nil || rude.mute.Load() && len(cluster.Values(row)) > 0) {
+				} else if i%connections == 0 && (err == nil || rude.ignoresPings.Load() && len(cluster.Values(row)) > 0) {
 					t.Errorf("write %d of a caller that %s has left %q: %v", i, name, cluster.Values(row), err)
 				}
 			})
