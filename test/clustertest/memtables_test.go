@@ -76,7 +76,7 @@ func TestLargeMemtablesAreFlushedEarlyToShortenARecovery(t *testing.T) {
 	r := start(t, clustertest.Options{Servers: 1, LogBytes: 64 << 20})
 	small, large := r.create("small"), r.create("large")
 	r.must(small.Put(r.ctx, key(0), "f", nil, nil))
-	for i := range 34 { // Half of LogBytes, and a file's worth. Neither the log nor the memory is near its limit.
+	for i := range 34 { // Over a third of LogBytes, and a file's worth. Neither the log nor the memory is near its limit.
 		r.must(large.Put(r.ctx, key(i), "f", nil, make([]byte, 1<<20)))
 	}
 	r.eventually(func() error {

@@ -20,14 +20,18 @@ const (
 	leastCores = 0.25
 	// awaitedShare takes the place of leastShare while tablets are out of service until some bulk work ends.
 	awaitedShare = 0.25
+	// Meanwhile, other bulk work rests for so many times as long as it works.
+	asideRest = 16
+	// headroomShare of the cores is the most by which the budget exceeds what is used. Scans go from server to server, so each has them in bursts.
+	headroomShare = 0.125
 	// gain is the part of the spare cores that one adjustment takes. Other processes of the machine see the same ones.
 	gain = 0.4
 	// adjustEvery is five of the ticks in which Linux counts idle time.
 	adjustEvery = 50 * time.Millisecond
 	// After quietAfter with no interactive work, bulk work takes all that it can get.
 	quietAfter = time.Second
-	// maxCharge bounds what a stint costs. A longer one has mostly waited, for storage or for its caller.
-	maxCharge = 20 * time.Millisecond
+	// maxCharge bounds what a stint costs. A longer one has mostly waited, for storage, for a core or for its caller.
+	maxCharge = 2 * time.Millisecond
 	// maxCredit is how much unused time tasks may make up for. A sleep may last a millisecond too long.
 	maxCredit = 2 * time.Millisecond
 	// maxWait bounds the wait for one turn, so that no crowd of tasks makes a call time out.
@@ -49,11 +53,12 @@ type Machine interface {
 // Scheduler paces the bulk work of one process. It is safe for concurrent use, and has no goroutine or timer of its own.
 // A nil scheduler holds nothing back.
 type Scheduler struct {
-	machine   Machine
-	began     time.Time
-	busyUntil atomic.Int64 // Since began: about quietAfter later than the last interactive work.
-	awaited   atomic.Int32 // Calls of Expedite that are in force.
-	waited    atomic.Int64 // By all tasks, in nanoseconds.
+	machine    Machine
+	began      time.Time
+	busyUntil  atomic.Int64 // Since began: about quietAfter later than the last interactive work.
+	awaited    atomic.Int32 // Calls of Expedite that are in force.
+	asideUntil atomic.Int64 // Since began: a little after the last awaited stint, so a recovery that is stuck holds nothing back.
+	waited     atomic.Int64 // By all tasks, in nanoseconds.
 
 	mu       sync.Mutex    // Guards the fields below.
 	budget   float64       // In cores. It may be infinite.
@@ -90,7 +95,7 @@ func (s *Scheduler) NoteWork() {
 	}
 }
 
-// Expedite raises the least that bulk work gets, until end is called.
+// Expedite raises the least that bulk work gets, and has other tasks stand aside for those of BeginAwaited, until end is called.
 func (s *Scheduler) Expedite() (end func()) {
 	if s == nil {
 		return func() {}
@@ -110,7 +115,7 @@ func (s *Scheduler) HasSpareCores() bool {
 	if now := time.Now(); now.Sub(s.adjusted) >= adjustEvery {
 		s.adjust(now)
 	}
-	return s.spare
+	return s.spare && s.awaited.Load() == 0
 }
 
 // Waited returns for how long bulk work has been held back, summed over its tasks.
@@ -148,7 +153,7 @@ func (s *Scheduler) book(cost time.Duration) (wait time.Duration) {
 	return wait
 }
 
-// adjust sets the budget to what bulk work has used, plus a part of the cores that were idle beyond the reserve.
+// adjust changes the budget by a part of the cores that were idle beyond the reserve, or short of it.
 // So it does not matter that a stint's length is only roughly its cost.
 func (s *Scheduler) adjust(now time.Time) {
 	cores, used := s.machine.Cores(), s.charged.Seconds()/now.Sub(s.adjusted).Seconds()
@@ -158,7 +163,7 @@ func (s *Scheduler) adjust(now time.Time) {
 	}
 	idle := s.machine.Idle()
 	s.spare = idle >= spareShare*cores
-	s.budget = max(used+gain*(idle-reserveShare*cores), least)
+	s.budget = max(min(s.budget+gain*(idle-reserveShare*cores), used+headroomShare*cores), least)
 	if now.Sub(s.began) >= time.Duration(s.busyUntil.Load()) {
 		s.budget = math.Inf(1)
 	}
@@ -170,11 +175,19 @@ type Task struct {
 	scheduler *Scheduler
 	ctx       context.Context
 	began     time.Time // The present stint.
+	awaited   bool
 }
 
 // Begin returns a task whose waits end with ctx. Its first stint begins at once.
 func (s *Scheduler) Begin(ctx context.Context) Task {
 	return Task{scheduler: s, ctx: ctx, began: time.Now()}
+}
+
+// BeginAwaited is Begin for the work that Expedite was called for.
+func (s *Scheduler) BeginAwaited(ctx context.Context) Task {
+	t := s.Begin(ctx)
+	t.awaited = true
+	return t
 }
 
 // Yield waits for the task's next turn, if its stint is over, and returns how long that took.
@@ -187,7 +200,14 @@ func (t *Task) Yield() (waited time.Duration) {
 	if stint < Bulk.Stint() {
 		return 0
 	}
-	t.scheduler.Charge(t.ctx, min(stint, maxCharge))
+	s, cost := t.scheduler, min(stint, maxCharge)
+	if now := time.Since(s.began); t.awaited {
+		s.asideUntil.Store(int64(now + maxWait))
+	} else if now < time.Duration(s.asideUntil.Load()) {
+		s.waited.Add(int64(asideRest * cost))
+		_ = backoff.Sleep(t.ctx, asideRest*cost) // As in Charge.
+	}
+	s.Charge(t.ctx, cost)
 	ended := t.began.Add(stint)
 	t.Resume()
 	return t.began.Sub(ended)

@@ -53,12 +53,14 @@ func TestBulkWorkTakesWhatIsIdleAndIsNeverStarved(t *testing.T) {
 			stints := make([]int, tasks*c.processes)
 			for process := range c.processes {
 				s := NewScheduler(&fakeMachine{others: c.others, bulk: &bulk})
+				begin := s.Begin
 				if c.expedited {
+					begin = s.BeginAwaited
 					defer s.Expedite()()
 				}
 				for i := range tasks {
 					running.Go(func() {
-						for task := s.Begin(ctx); ctx.Err() == nil; task.Yield() {
+						for task := begin(ctx); ctx.Err() == nil; task.Yield() {
 							time.Sleep(time.Millisecond)
 							bulk.Add(int64(time.Millisecond))
 							stints[process*tasks+i]++
@@ -102,4 +104,22 @@ func TestOnlyAMachineWithIdleCoresHasSomeToSpare(t *testing.T) {
 			t.Errorf("with %v of 12 cores busy, HasSpareCores is %v", others, got)
 		}
 	}
+}
+
+func TestOtherBulkWorkStandsAsideOnlyWhileAwaitedWorkRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewScheduler(&fakeMachine{bulk: new(atomic.Int64)})
+		defer s.Expedite()()
+		workForASecond := func(task Task) (stints int) {
+			for end := time.Now().Add(time.Second); time.Now().Before(end); task.Yield() {
+				time.Sleep(time.Millisecond)
+				stints++
+			}
+			return stints
+		}
+		go workForASecond(s.BeginAwaited(t.Context()))
+		if beside, after := workForASecond(s.Begin(t.Context())), workForASecond(s.Begin(t.Context())); beside < 50 || beside > 70 || after < 750 {
+			t.Errorf("a task had %d stints in a second beside an awaited one, and %d once that was stuck", beside, after)
+		}
+	})
 }

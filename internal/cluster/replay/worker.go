@@ -112,7 +112,7 @@ func (w *Worker) cut(ctx context.Context, plan *Plan, segment, worker int) ([]pi
 	}
 	defer turns.Release(1)
 	ls := newSplitter(plan, worker)
-	ls.now, ls.spare, ls.task = w.Now(), w.takeSorter(), w.Scheduler.Begin(ctx)
+	ls.now, ls.spare, ls.task = w.Now(), w.takeSorter(), w.Scheduler.BeginAwaited(ctx)
 	if err := w.Read(ctx, plan.Segments[segment], ls.add); err != nil {
 		return nil, fmt.Errorf("replaying %s: %w", what, err)
 	}

@@ -22,7 +22,7 @@ const (
 	flushBytes   = 32 << 20
 	flushTablets = 512
 	// quickReplaysPerLog makes the default LogBytes so many times the cells, before compression, that a busy server replays within a second.
-	quickReplaysPerLog = 4
+	quickReplaysPerLog = 6
 	// idleFlush is how long a tablet goes unwritten before it is flushed, so that
 	// compaction learns of its deletes.
 	idleFlush = time.Minute

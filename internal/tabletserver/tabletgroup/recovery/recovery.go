@@ -269,7 +269,7 @@ func (j *job) writeEditSet(r *maintenance.Revision, editSet *replay.EditSet, out
 	if err != nil {
 		return err
 	}
-	slice, wrote, err := r.Data.WriteReplayed(j.ctx, layers, &bulkFile{file, j.Scheduler.Begin(j.ctx)})
+	slice, wrote, err := r.Data.WriteReplayed(j.ctx, layers, &bulkFile{file, j.Scheduler.BeginAwaited(j.ctx)})
 	if wrote {
 		r.Next.Contents = r.Next.Contents.WithFlushed(slice)
 	}
