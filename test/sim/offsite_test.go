@@ -554,7 +554,14 @@ func TestFilesThatOnlyABackupNamesStayInTheCopy(t *testing.T) {
 		s.must(err)
 		time.Sleep(3 * time.Second)
 		early := s.syncCopy()
-		s.churn(15)
+		files := s.bucket.Objects(s.url + "/files/")
+		s.churn(8)
+		for name := range files { // The restore below may not need them, if its table is compacted at once.
+			if s.bucket.Objects(name)[name] == nil {
+				t.Errorf("%s has been collected", name)
+			}
+		}
+		s.churn(7)
 		s.must(s.admin.RestoreTable(ctx, "again", "early", tern.RestoreOptions{}))
 		s.syncCopy()
 		s.recorded.require(s.restore(s.bucket.Clone(), offsite.Choice{URL: s.url}), "again", early)
