@@ -92,7 +92,7 @@ type member struct {
 // absence is the time for which writes have wanted something in vain. The zero value means that they have not.
 type absence struct {
 	since    time.Time
-	hopeless bool // Some server runs a version without relays.
+	hopeless bool // It is not for slowness, but as in a version without relays.
 }
 
 // shorter notes that a write wants it now, and reports whether the absence is within a limit.
@@ -205,11 +205,12 @@ func (g *group) pauseFor(m *member, now time.Time) time.Duration {
 
 // list fetches the groups. Servers keep their readings, and groups their relays.
 func (r *relays) list() bool {
+	began := time.Now()
 	listed, err := locate.Ask(context.Background(), r.client.directory, wire.RelayGroups, &rpc.None{})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil {
-		r.lacking.hopeless = errs.Is(err, errs.Unimplemented)
+		r.lacking.hopeless = time.Since(began) < promptRead && !errs.Is(err, errs.Busy)
 		return false
 	}
 	known, members := r.groups, r.byServer
