@@ -16,7 +16,7 @@ Each test is in `test/sim/offsite_restore_test.go`, and failed before its fix.
 | `start` with a mistyped prefix left the copy for good, and the right URL then began a third. Given an old copy's URL, it put the new copy inside the folder that is to be deleted. | Another URL needs a `stop`, and must not be a copy. An earlier folder is still not resumed: a clone's files could have the same names. | `TestAMistypedURLDoesNotEndACopyAndNoCopyIsBegunInsideAnother` |
 | For a second after the masters restarted, `sync` failed with "this may be a copy". That failed 1 of 200 schedules (seed 367935630550). | The leader notes its place first. | `TestMastersThatHaveRestartedAreNotTakenForAClone` |
 
-The planted bug "collect a backup's files from the off-site copy" survived 2 of 13 runs. A restored table can be compacted before the point, and then needs none of them.
+The planted bug "collect a backup's files from the off-site copy" survived 2 of 17 runs. A restored table can be compacted before the point, and then needs none of them.
 `TestFilesThatOnlyABackupNamesStayInTheCopy` now also looks at the bucket, and caught it 30 times of 30. Nothing was taken out of it.
 
 The manual said that the history counts only while the copy runs. It goes by the run count.
