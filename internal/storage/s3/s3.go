@@ -61,7 +61,7 @@ type Bucket struct {
 // any other. It sends nothing. Keys come from where the AWS tools look for them.
 func Open(rawURL string) (*Bucket, error) {
 	u, err := url.Parse(rawURL)
-	if err != nil || u.User != nil || u.RawQuery != "" || u.Fragment != "" { // It is not quoted: it may hold a secret.
+	if err != nil || u.User != nil || strings.Contains(u.Opaque, "@") || u.RawQuery != "" || u.Fragment != "" { // It is not quoted: it may hold a secret.
 		return nil, errs.New(errs.Invalid, "a bucket's URL must be plain: put keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
 	host, within := u.Host, u.Path

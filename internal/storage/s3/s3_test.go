@@ -262,3 +262,9 @@ func TestATrialFindsAStoreThatRefusesAnyStepOfAnUploadInParts(t *testing.T) {
 		}
 	}
 }
+
+func TestAURLWithKeysAndNoSchemeIsNotQuoted(t *testing.T) {
+	if _, err := s3.Open("id:hunter2@host/bucket"); err == nil || strings.Contains(err.Error(), "hunter2") {
+		t.Errorf("it gives %v", err)
+	}
+}
