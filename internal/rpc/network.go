@@ -80,11 +80,17 @@ const redialAfter = 200 * time.Millisecond
 
 // hedged dials again and again while no dial is answered, and returns the connection that is made first.
 func hedged(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	return hedgedAfter(ctx, 0, dial)
+}
+
+// hedgedAfter is hedged once some time has been waited. Its pauses grow, since thousands of callers may be what keeps a machine from answering.
+func hedgedAfter(ctx context.Context, waited time.Duration, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	pause := max(redialAfter, waited)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	second := make(chan net.Conn, 1)
-	redial := time.AfterFunc(redialAfter, func() {
-		c, err := hedged(ctx, dial)
+	redial := time.AfterFunc(pause, func() {
+		c, err := hedgedAfter(ctx, waited+pause, dial)
 		if second <- c; err == nil {
 			cancel()
 		}
