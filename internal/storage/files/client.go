@@ -95,6 +95,7 @@ func (c *Client) publish(stores, running []registry.Store, volumes []registry.Vo
 	for _, s := range running {
 		runs[s.Run] = &s.Condition
 	}
+	byName := make(map[string]*Node, len(stores))
 	for _, s := range stores {
 		n := old.Node(s.Name)
 		if n != nil && n.Run != s.Run {
@@ -104,12 +105,13 @@ func (c *Client) publish(stores, running []registry.Store, volumes []registry.Vo
 			n = newNode(c, s)
 		}
 		n.update(runs[s.Run], s)
-		next.Nodes = append(next.Nodes, n)
+		next.Nodes, byName[s.Name] = append(next.Nodes, n), n
 	}
+	next.Volumes = slices.Grow(next.Volumes, len(volumes))
 	for _, record := range volumes {
-		v := Volume{ID: record.ID, Former: next.Node(record.Former), Disks: record.Disks, Unstamped: record.Unstamped}
+		v := Volume{ID: record.ID, Former: byName[record.Former], Disks: record.Disks, Unstamped: record.Unstamped}
 		for i, name := range record.Stores {
-			v.Nodes[i] = next.Node(name)
+			v.Nodes[i] = byName[name]
 		}
 		if !slices.Contains(v.Nodes[:], nil) { // Or else one mirror is ahead of the other.
 			next.Volumes = append(next.Volumes, v)
