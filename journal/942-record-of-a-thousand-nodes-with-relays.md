@@ -14,3 +14,6 @@ The aims are 60 busy cores and 15 more in the writers; a p99 of 50 ms for readin
 
 The smallest cluster that answers it has about 40 machines for the nodes, so that one machine is a small loss. In [293](293-a-sixth-run-of-a-thousand-nodes.md), 240 cores were 77% busy, and the waits were those of full machines.
 So this has about 300. A few minutes on eight small machines prove the scripts first.
+
+After the second run, one more question needed machines, since loopback has no link to fill: what keeps a machine down once 2,000 writers have found it slow?
+That takes only the full number of writers, and machines with the full number of servers. So it has nine of those, and few tablets.

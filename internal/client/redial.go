@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
+	"os"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 // A wide write tries again at all its dead servers at once. With a zone of 200 down and thousands
@@ -14,12 +17,24 @@ const (
 	freeRedials = 32
 	// redialEvery is the least time for each after those.
 	redialEvery = 25 * time.Millisecond
+	// A dial that got no answer counts as silentRedials. It has sent several packets, perhaps to a machine that has too many.
+	silentRedials = 8
 	// longestRedialPause is what that can add to an outage.
 	longestRedialPause = 3 * time.Second
 )
 
 // redials counts the parts of one write that could not reach their servers.
 type redials struct{ failed, paidFor int }
+
+// note counts the outcome of a part.
+func (r *redials) note(err error) {
+	if !errs.Is(err, errs.Unreachable) {
+		return
+	}
+	if r.failed++; errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+		r.failed += silentRedials - 1
+	}
+}
 
 // pause returns the least time before the next attempt.
 func (r *redials) pause() time.Duration {
@@ -28,9 +43,8 @@ func (r *redials) pause() time.Duration {
 	return min(time.Duration(owed)*redialEvery, longestRedialPause)
 }
 
-// wait takes that pause, but leaves time for an attempt before the deadline.
-func (r *redials) wait(ctx context.Context) {
-	pause := r.pause()
+// pauseWithin takes a pause, but leaves time for an attempt before the deadline.
+func pauseWithin(ctx context.Context, pause time.Duration) {
 	if deadline, has := ctx.Deadline(); has {
 		pause = min(pause, time.Until(deadline)/2)
 	}

@@ -44,6 +44,8 @@ type via struct {
 	relaying *late.Relaying
 	validity late.ShareValidity
 	insists  bool // It would rather wait for a relay than go direct.
+	crowded  bool // The cluster is large.
+	scout    bool // It goes direct while others are held back.
 	lost     bool // The relay has failed the call.
 }
 
@@ -67,8 +69,8 @@ func (w *write) chooseRelays() (relayed int) {
 		w.insistsUntil = time.Now().Add(relayWait)
 	}
 	relays.choose(w.ctx, w.small)
-	deadline, bounded := w.ctx.Deadline()
-	insists := time.Now().Before(w.insistsUntil) && (!bounded || time.Until(deadline) > time.Second)
+	w.noteCrowd()
+	insists := time.Now().Before(w.insistsUntil) && hasTime(w.ctx, time.Second)
 	for _, p := range w.small {
 		p.via.insists = insists
 	}
@@ -86,6 +88,12 @@ func (w *write) chooseRelays() (relayed int) {
 		relayed++
 	}
 	return relayed
+}
+
+// hasTime reports whether ctx will last so long, unless it is cancelled.
+func hasTime(ctx context.Context, d time.Duration) bool {
+	deadline, bounded := ctx.Deadline()
+	return !bounded || time.Until(deadline) > d
 }
 
 // beginRelaying is behalf.of and call.begin for the parts of one write.
@@ -121,11 +129,14 @@ func (c *call) runRelayed() {
 	for _, p := range c.parts {
 		r.shares = append(r.shares, wire.Share{ShareValidity: p.via.validity, Entries: len(p.entries)})
 	}
-	owner := c.parts[0].server
+	owner, timeout := c.parts[0].server, crowdTimeout
+	if slices.ContainsFunc(c.parts, func(p *part) bool { return !p.keepsToRelays() || !hasTime(p.write.ctx, askRoundTime) }) {
+		timeout = relayTimeout
+	}
 	c.mu.Unlock()
 
 	client.directory.KeepUp(relay.Addr)
-	ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	request := wire.SharedWrite{Table: r.message.Table, Cells: r.message.Cells, Entries: r.message.Entries, Shares: r.shares}
 	outcomes, err := wire.RelayWrite.Call(ctx, client.pool, relay.Addr, &request)
 	cancel()
@@ -141,6 +152,7 @@ func (c *call) runRelayed() {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	var unknown map[*write][]*part
 	for i, p := range c.parts {
 		if p == nil {
 			continue
@@ -150,11 +162,19 @@ func (c *call) runRelayed() {
 		if p.via.lost = failed; outcome.Logged.Position == 0 {
 			client.relays.blame(p, outcome)
 		}
-		if outcome.Known() {
+		switch {
+		case outcome.Known():
 			client.conclude(p, outcome)
-		} else {
+		case !p.keepsToRelays():
 			go client.inquire(p)
+		case unknown == nil:
+			unknown = map[*write][]*part{p.write: {p}}
+		default:
+			unknown[p.write] = append(unknown[p.write], p)
 		}
+	}
+	for w, parts := range unknown {
+		go client.inquireThroughRelay(w.ctx, parts)
 	}
 }
 
@@ -175,8 +195,11 @@ func (p *part) unreached(outcome wire.ShareOutcome) bool {
 
 // conclude returns a relayed part whose outcome is known.
 func (c *Client) conclude(p *part, outcome wire.ShareOutcome) {
+	unheard := p.via.lost || p.unreached(outcome)
 	switch {
-	case outcome.Refused && (p.via.lost || p.unreached(outcome) || outcome.AssignmentEpoch > p.via.validity.AssignmentEpoch):
+	case outcome.Refused && p.keepsToRelays() && (unheard || time.Until(p.via.relaying.Ends) < wire.RelayTimeout):
+		p.finish(nil, errRelayLater) // Slowness may be all that refused it, and that uses up none of its relayAttempts.
+	case outcome.Refused && (unheard || outcome.AssignmentEpoch > p.via.validity.AssignmentEpoch):
 		p.finish(nil, errRelayAgain)
 	case outcome.Refused:
 		p.finish(nil, errNotRelayed)

@@ -161,6 +161,7 @@ func (r *relays) assign(parts []*part, now time.Time) (answered []<-chan struct{
 			answered = append(answered, ended)
 		}
 	}
+	wait, misses := r.patience()
 	for _, p := range parts {
 		p.via = via{}
 		m := r.byServer[p.server]
@@ -169,17 +170,21 @@ func (r *relays) assign(parts []*part, now time.Time) (answered []<-chan struct{
 			continue
 		}
 		g := m.group
-		if pause := g.pauseFor(m, now); !g.reading.running && now.Sub(g.reading.began) >= pause {
+		pause := g.pauseFor(m, now)
+		if r.crowded() && pause > 0 {
+			pause = max(pause, retryEvery)
+		}
+		if !g.reading.running && now.Sub(g.reading.began) >= pause {
 			r.start(&g.reading, now, pause, func() bool { return r.read(g) })
 		}
 		switch {
 		case g.relay == nil || m.heard != nil && !m.heard.Usable(now):
 			await(&g.reading)
-			p.via.soon = g.lacking.shorter(relayWait, now)
+			p.via.soon = g.lacking.shorter(wait, now)
 		case m.heard == nil:
-			p.via.soon = m.misses < memberMisses && g.lacking.shorter(relayWait, now)
+			p.via.soon = m.misses < misses && g.lacking.shorter(wait, now)
 		case m.sender.Settled():
-			p.via = via{relay: g.relay, heard: m.heard, sender: m.sender.ID()}
+			p.via = via{relay: g.relay, heard: m.heard, sender: m.sender.ID(), crowded: r.crowded()}
 		}
 	}
 	if r.outdated {
@@ -230,6 +235,11 @@ func (r *relays) list() bool {
 			r.byServer[server] = &g.members[i]
 		}
 	}
+	for server := range members {
+		if r.byServer[server] == nil && r.crowded() { // Few writes there would dial it to find that out.
+			server.Doubt()
+		}
+	}
 	return true
 }
 
@@ -259,16 +269,21 @@ func (r *relays) read(g *group) bool {
 		untried = append(slices.Delete(untried, i, i+1), g.failed)
 	}
 	g.failed, g.refused = "", false
+	crowded := r.crowded()
 	r.mu.Unlock()
 
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	hedgeAfter := promptRead
+	if crowded { // A call that is cancelled loses its connection.
+		ctx, hedgeAfter = context.WithoutCancel(ctx), retryEvery
+	}
 	answers, unimplemented := make(chan readings, len(untried)), false
 	for unanswered := len(untried); unanswered > 0; {
 		var next <-chan time.Time
 		if len(untried) > 0 {
 			go func(addr string) { answers <- r.readFrom(ctx, addr) }(untried[0])
-			untried, next = untried[1:], time.After(promptRead)
+			untried, next = untried[1:], time.After(hedgeAfter)
 		}
 		select {
 		case <-next:

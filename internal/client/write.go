@@ -146,6 +146,7 @@ type write struct {
 	failures []error // Nil until there is one.
 
 	insistsUntil time.Time // Zero unless it is veryWide.
+	crowd        crowding
 
 	mu       sync.Mutex // Guards the two fields below.
 	queued   int        // Parts that are waiting or in calls.
@@ -173,7 +174,7 @@ var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Ser
 func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
 	w.refusal, w.busy, w.retry, w.redials, w.failures = nil, nil, retry{}, redials{}, nil
-	w.options, w.acknowledged, w.wide, w.insistsUntil = WriteOptions{}, nil, false, time.Time{}
+	w.options, w.acknowledged, w.wide, w.insistsUntil, w.crowd = WriteOptions{}, nil, false, time.Time{}, crowding{}
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
 	}
@@ -209,7 +210,7 @@ func (w *write) backOff() error {
 	if pushedBack(w.refusal) && !w.options.Patient {
 		return w.refusal
 	}
-	w.redials.wait(w.ctx)
+	w.rest()
 	return w.table.client.wait(w.ctx, &w.retry, w.refusal)
 }
 
@@ -358,7 +359,7 @@ func (w *write) enqueue() {
 		if p.queue != nil { // It has gone with an earlier one to its relay.
 			continue
 		}
-		if p.via.insists && p.via.soon {
+		if p.via.insists && p.via.soon || w.holdsBack(p) {
 			p.finish(nil, errRelayLater)
 			continue
 		}
@@ -462,9 +463,8 @@ func (w *write) settle(p *part) {
 		w.pending = append(w.pending, p.overflow...)
 		return
 	}
-	if errs.Is(p.err, errs.Unreachable) {
-		w.redials.failed++
-	}
+	w.redials.note(p.err)
+	w.crowd.note(p)
 	refused := 0
 	misdirected := false
 	for i := 0; i < len(p.entries) && (p.err != nil || p.failures != nil); i++ {
