@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -164,6 +165,21 @@ func TestNoCellReturnsThatExpiredInLostRevisionsWithNoLeader(t *testing.T) {
 		v.eventually(serviceLimit, func(ctx context.Context) (err error) { newcomer, err = st.connect(ctx); return err })
 		defer newcomer.Close()
 		v.requireValues(newcomer.Table(aging), "a")
+	})
+}
+
+// B190. A server that ran through an outage has its record copied, and dies before it is published. The next leader counts no outage.
+func TestARecordThatWasNeverPublishedKeepsNoLaterOneFromBeingCopied(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		v.awaitWrite()
+		time.Sleep(3 * time.Second)
+		masters := toEach(v.masters, switchOff)
+		mend := (&stage{trial: v.trial}).always(world.Lose, func(s world.Step) bool { return s.What == "txn" && strings.Contains(s.On, "horizon") })
+		time.Sleep(3 * time.Minute)
+		all(toEach(slices.Concat(v.servers, v.stores), switchOff), mend, masters)()
+		v.awaitWrite()
+		time.Sleep(40 * time.Second)
+		v.expireInLostRevisions(2500*time.Millisecond, func() { toEach(v.servers, switchOff)() })
 	})
 }
 

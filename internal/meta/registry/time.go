@@ -158,8 +158,11 @@ func (r *Registry) Time(ctx context.Context) (_ Time, found bool, _ error) {
 
 // TimeRevision returns the revision at which a leader last published the time.
 func (r *Registry) TimeRevision(ctx context.Context) (kv.Revision, error) {
-	e, err := r.kv.Get(ctx, keyspace.TimeKey)
-	return e.Revision, err
+	stored, revision, err := get[regainedTime](ctx, r, keyspace.TimeKey)
+	if stored.Published != 0 {
+		revision = min(revision, stored.Published) // A restored value may be from an etcd with higher revisions.
+	}
+	return revision, err
 }
 
 // RolledSince returns the writers that have begun a log segment after a revision.

@@ -22,8 +22,11 @@ type TimeCopy struct {
 }
 
 // Supersedes puts Heard first, since two nodes may race to publish, and either may rely on its copy.
+// But one that is far ahead of a later leader or step was never published: its server had counted an outage, and the cluster has not.
 func (c TimeCopy) Supersedes(old TimeCopy) bool {
-	return c.Timeline != old.Timeline || cmp.Or(cmp.Compare(c.Record.Heard, old.Record.Heard), cmp.Compare(c.Record.Run, old.Record.Run)) > 0
+	own, its := c.Record, old.Record
+	abandoned := its.Heard > own.Run+clock.MaxOffset.Microseconds() && (own.Term > its.Term || len(own.Steps) > len(its.Steps))
+	return c.Timeline != old.Timeline || abandoned || cmp.Or(cmp.Compare(own.Heard, its.Heard), cmp.Compare(own.Run, its.Run)) > 0
 }
 
 // with returns c, and what another knows beyond it. The other may never have been published, so it can take no step away.
@@ -37,6 +40,21 @@ func (c TimeCopy) with(other TimeCopy) TimeCopy {
 		c.Record.Heard, c.Time.Heard = min(its.Heard, own.Run), max(c.Time.Heard, other.Time.Heard)
 	}
 	return c
+}
+
+// withAll is with for several, which it sorts. A step that was drafted again does not hide the copies that have its later form.
+func (c TimeCopy) withAll(copies []TimeCopy) TimeCopy {
+	slices.SortFunc(copies, func(a, b TimeCopy) int { return cmp.Compare(a.Record.Run, b.Record.Run) })
+	best := c
+	for _, other := range copies {
+		own, its := best.Record, c.with(other).Record
+		if its.Run > own.Run && its.Term >= own.Term && its.Heard >= own.Heard && len(its.Steps) >= len(own.Steps) {
+			best = other
+		} else {
+			best = best.with(other)
+		}
+	}
+	return best
 }
 
 // DecodeTimeCopy returns zero if there is none.
@@ -75,13 +93,16 @@ func (r *Registry) RegainTime(ctx context.Context, on Identity, votes []timeline
 		return nil, err
 	}
 	left, _, err := r.Time(ctx)
-	best := TimeCopy{Record: old.Record, Time: left}
-	slices.SortFunc(copies, func(a, b TimeCopy) int { return cmp.Compare(a.Record.Run, b.Record.Run) })
-	for _, c := range copies {
-		best = best.with(c)
-	}
+	best := TimeCopy{Record: old.Record, Time: left}.withAll(copies)
 	if err != nil || best.Record.Run == old.Run && best.Record.Heard == old.Heard {
 		return nil, err
 	}
-	return append(putWatermark(old, best.Record), put(keyspace.TimeKey, best.Time)), nil
+	published, err := r.TimeRevision(ctx)
+	return append(putWatermark(old, best.Record), put(keyspace.TimeKey, regainedTime{best.Time, published})), err
+}
+
+// regainedTime is keyspace.TimeKey as RegainTime writes it. That write is no leader's, so it must not move TimeRevision.
+type regainedTime struct {
+	Time
+	Published kv.Revision `json:",omitzero"`
 }

@@ -29,3 +29,14 @@ func TestACopyOfTheTimeNeverTakesAwayNorSkipsAStep(t *testing.T) {
 		testkit.Equal(t, name, [...]int64{got.Term, got.Run, got.Heard, got.Last(clock.Silence)}, [...]int64{want.Term, want.Run, want.Heard, want.Last(clock.Silence)})
 	}
 }
+
+func TestADraftOfAStepHidesNoLaterCopyOfTheTime(t *testing.T) {
+	record := func(run int64, steps ...clock.Step) TimeCopy {
+		return TimeCopy{Record: clock.Record{Term: 1, Run: run, Heard: run - 1, StrictFrom: 1, History: clock.History{Steps: steps}}}
+	}
+	draft := record(60, clock.Step{Kind: clock.Known, Run: 60})
+	published := record(80, clock.Step{Kind: clock.Known, Run: 70}, clock.Step{Kind: clock.Expire, Run: 80})
+	lostTheRace := record(81, published.Record.Steps[0])
+	got := record(50).withAll([]TimeCopy{lostTheRace, published, draft}).Record
+	testkit.Equal(t, "the run count, and the end of the lag", [...]int64{got.Run, got.Last(clock.Expire)}, [...]int64{80, 80})
+}
