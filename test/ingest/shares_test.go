@@ -66,3 +66,17 @@ func TestAnMQTTShareWithAnotherPlanIsRefused(t *testing.T) {
 		p.stop()
 	}
 }
+
+// B191. The plan is recorded, but this broker lacks the sessions: it has lost them, or is another at the same address, as localhost is.
+func TestAnMQTTShareSkipsNothingAtABrokerThatLackedItsSession(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", "persistence false\n"), newSmallRig(t)
+	r.bridge("%s --share 1/2", mosquitto.command()).stop()
+	mosquitto.stop()
+	mosquitto.restart()
+
+	first := r.bridge("%s --share 1/2", mosquitto.command())
+	r.publishTrucks(mosquitto.publisher(), 0, 40)
+	first.until("all are written", r.hasRows(40))
+	first.stop("writes every share")
+}

@@ -66,6 +66,8 @@ type Batch struct {
 	Messages []Message
 	// Ack tells the broker that they need not be delivered again. Batches are acknowledged in order, by one goroutine.
 	Ack func()
+	// Unshared says that the other shares may not get these messages, so none may be left to them.
+	Unshared bool
 }
 
 // Source is a subscription to a broker.

@@ -105,7 +105,7 @@ func (b *Bridge) decode(f *flight) {
 	cutoff := b.expiry.Before(b.family)
 	for i := range f.Messages {
 		row, err := d.rowOf(&f.Messages[i], b.Topics)
-		if err == nil && b.inShare(&f.Messages[i]) {
+		if err == nil && (f.Unshared || b.inShare(&f.Messages[i])) {
 			r.columns = append(r.columns, row.Columns...)
 			row.Columns, r.newest = r.columns[len(r.columns)-len(row.Columns):], max(r.newest, row.Timestamp)
 			lane := &r.byLane[maphash.Bytes(laneSeed, row.Key)%lanes]

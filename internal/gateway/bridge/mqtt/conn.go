@@ -101,6 +101,11 @@ func (s *Source) serve(ctx context.Context) error {
 	} else if s.ClientID != "" {
 		s.Log.Info("connected to the MQTT broker", "client_id", s.ClientID, "new_session", !resumed)
 	}
+	if !resumed && s.Made {
+		s.unshared = true
+		s.Log.Warn("the broker may lack the other shares' sessions too, so this bridge writes every share: restart it once all have run. " +
+			"If several brokers have this address, give the bridges of each their own --client-id")
+	}
 	return s.read(ctx, c)
 }
 
@@ -185,7 +190,7 @@ func (s *Source) read(ctx context.Context, c *conn) error {
 		}
 		toSend := acks
 		select {
-		case s.batches <- bridge.Batch{Messages: messages, Ack: func() { c.write(toSend) }}:
+		case s.batches <- bridge.Batch{Messages: messages, Ack: func() { c.write(toSend) }, Unshared: s.unshared}:
 		case <-ctx.Done(): // Reading goes on until the broker hangs up, so that no reset overtakes the last acknowledgements.
 		}
 		if messages, acks, size = nil, nil, 0; c.in.Buffered() == 0 {

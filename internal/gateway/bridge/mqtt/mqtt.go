@@ -50,6 +50,7 @@ type Source struct {
 	err     error // Why done is closed.
 
 	takesNothing bool // See MakeSession.
+	unshared     bool // The broker has lacked a session that was Made, so it may lack those of the other shares.
 
 	subscribed    chan struct{} // Closed at the first success.
 	wasSubscribed bool
