@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -328,6 +330,20 @@ func TestTrustInNTPShortensNoLifeOfAPausedServersCell(t *testing.T) {
 	t.Run("they restart again", func(t *testing.T) {
 		writeAfterSleepingUnderNTP(t, func(v *versions) { toEach(v.stores, switchOff)() })
 	})
+	t.Run("their votes bring back a record of the time", func(t *testing.T) {
+		writeAfterSleepingUnderNTP(t, func(v *versions) {
+			records := registry.New(v.Store())
+			last, err := records.Watermark(v.ctx)
+			v.must(err)
+			earlier := last.Record
+			earlier.Run-- // As if the last had been copied, and the power had then failed.
+			_, err = records.AdvanceWatermark(v.ctx, last, earlier)
+			v.must(err)
+			boot := toEach(v.stores, switchOff)
+			v.restartEtcd(nil)
+			boot()
+		})
+	})
 }
 
 func writeAfterSleepingUnderNTP(t *testing.T, then func(*versions)) {
@@ -449,4 +465,68 @@ func TestAPauseThatNobodyHeardOfCostsACellNoMoreThanItsLength(t *testing.T) {
 			})
 		})
 	}
+}
+
+// B188. A server is paused, stamps a cell, and lives on. So the pause could be known before the cell is due.
+func TestBugAShortPauseShortensACellsLifeThoughItsServerLives(t *testing.T) {
+	if testkit.KnownBug(t, 188) {
+		return
+	}
+	for name, c := range map[string]struct {
+		pause, age time.Duration
+		leaderless bool
+	}{
+		"a pause of up to 0.25 s":   {pause: 240 * time.Millisecond, age: 20 * time.Second},
+		"an age limit of up to 2 s": {pause: 1900 * time.Millisecond, age: 2 * time.Second},
+		"no leader":                 {pause: 1900 * time.Millisecond, age: 20 * time.Second, leaderless: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				table, st := v.createAging(tern.Rule{MaxAge: c.age}), &stage{trial: v.trial}
+				v.awaitPut(table, "before")
+				owner := v.named(st.rows(aging)[0].Owner.Name)
+				if time.Sleep(3 * time.Second); c.leaderless {
+					st.killMasters()
+				}
+				for phase := range 12 { // Of the time's publication.
+					for _, n := range v.nodes() {
+						if n != owner {
+							n.SkewClock(c.pause)
+							n.SkewUptime(c.pause)
+						}
+					}
+					row, written := fmt.Sprint("a", phase), time.Now()
+					v.awaitPut(table, row)
+					skew(c.pause, owner)
+					time.Sleep(time.Until(written.Add(c.age - 50*time.Millisecond)))
+					v.requireValues(table, row, "v")
+					time.Sleep(3150 * time.Millisecond)
+				}
+			})
+		})
+	}
+}
+
+// B189. Only the servers sleep while the masters are off. The storage nodes run on, and take the write a day after its timestamp.
+func TestBugTrustInNTPExcusesAWriteThatRunningStorageNodesTook(t *testing.T) {
+	if testkit.KnownBug(t, 189) {
+		return
+	}
+	s := calm()
+	s.tablets.TrustNTP = true
+	onClocks(t, s, func(v *versions) {
+		table := v.createAging(tern.Rule{MaxAge: time.Hour})
+		v.awaitPut(table, "before")
+		time.Sleep(3 * time.Second)
+		masters := toEach(v.masters, switchOff)
+		for _, n := range slices.Concat(v.masters, v.stores) {
+			n.SkewClock(day)
+			n.SkewUptime(day)
+		}
+		v.awaitPut(table, "a")
+		skew(day, v.servers...)
+		all(toEach(slices.Concat(v.servers, v.stores), switchOff), masters)()
+		time.Sleep(40 * time.Second)
+		v.requireValues(table, "a", "v")
+	})
 }
