@@ -295,6 +295,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [906](906-lost-hearings-have-no-small-fix.md) Lost hearings have no small fix
 - [920](920-storage-nodes-keep-a-copy-of-the-time.md) Storage nodes keep a copy of the time before cells expire by it
 - [921](921-a-pause-that-nobody-hears-of.md) A short pause that nobody hears of is a limit
+- [985](985-the-check-of-time-copies-and-shares.md) The check of the time's copies, the MQTT shares and the journal's replay
 - [922](922-commands-ask-the-cluster-what-has-expired.md) Commands ask the cluster what has expired
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
@@ -511,6 +512,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [679](679-b179-mqtt-shares-with-one-client-id-lose-messages.md) B179: MQTT shares with one client ID lose messages
 - [680](680-b180-mqtt-shares-with-different-mappings-lose-messages.md) B180: MQTT shares with different mappings lose messages
 - [685](685-b185-mqtt-shares-that-disagree-lose-messages.md) B185: MQTT shares that disagree, or have never run, lose messages
+- [690](690-b190-holes-in-the-copies-of-the-time.md) B190: three holes in the storage nodes' copies of the time
+- [691](691-b191-an-mqtt-share-at-a-broker-without-sessions.md) B191: an MQTT share skips messages at a broker that lacks the group's sessions
 - [681](681-b181-commands-judge-expiry-by-their-own-clock.md) B181: commands judge expiry by their own clock
 - [682](682-b182-a-journal-is-dropped-while-a-segment-and-its-mark-are-away.md) B182: a journal is dropped while a segment and its mark are moved away
 - [684](684-b184-gaps-in-the-replay-of-a-journal.md) B184: six gaps in the replay of a journal, and the end of B183
@@ -540,6 +543,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [674](674-b174-trust-in-ntp-excused-paused-servers.md) B174: with trust in NTP, a paused server's cells expired early by the outage
 - [675](675-b175-a-cell-returns-with-lost-revisions.md) B175: an expired cell returns if the masters lose revisions that span its age limit
 - [676](676-b176-late-expiry-in-large-clusters.md) B176: cells expire late in large clusters, though the clocks are right
+- [688](688-b188-a-short-pause-shortens-a-life.md) B188: a short pause shortens a cell's life, though its server lives on
+- [689](689-b189-trust-in-ntp-excuses-a-late-write.md) B189: trust in NTP excuses a late write that running storage nodes took
 - [677](677-b177-a-pause-under-two-seconds.md) B177: a pause of under 2 s shortens a cell's life, though the server is heard again
 - [683](683-b183-a-late-replay-leaves-a-log-in-doubt.md) B183: a late replay of a journal leaves a log in doubt
 - [686](686-b186-a-late-worker-stalls-a-replay.md) B186: a recovery worker that gets its plan late stalls the replay
