@@ -18,7 +18,7 @@ By reading [920](920-storage-nodes-keep-a-copy-of-the-time.md). In the simulatio
 
 ## Test
 
-`sim.TestARecordThatWasNeverPublishedKeepsNoLaterOneFromBeingCopied`, the third case of `sim.TestTrustInNTPShortensNoLifeOfAPausedServersCell`, and `registry.TestADraftOfAStepHidesNoLaterCopyOfTheTime`.
+`sim.TestARecordThatWasNeverPublishedKeepsNoLaterOneFromBeingCopied`, the last case of `sim.TestTrustInNTPShortensNoLifeOfAPausedServersCell`, and `registry.TestADraftOfAStepHidesNoLaterCopyOfTheTime`.
 
 ## Cost
 

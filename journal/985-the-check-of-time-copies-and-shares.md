@@ -5,6 +5,7 @@ By someone who wrote none of them. What names no test was only read.
 ## Broken
 
 - The copies of the time ([920](920-storage-nodes-keep-a-copy-of-the-time.md)): [B190](690-b190-holes-in-the-copies-of-the-time.md), fixed.
+- B174's fix: [B192](692-b192-a-server-fenced-before-the-outage-is-counted.md), fixed.
 - The shares' plan: [B191](691-b191-an-mqtt-share-at-a-broker-without-sessions.md), fixed.
 - The limits of [921](921-a-pause-that-nobody-hears-of.md). Its first two executions cannot be told apart, but they show only that P35 or P37 must yield, and Tern chooses to be prompt. The cases beyond them are [B188](688-b188-a-short-pause-shortens-a-life.md).
   Its second pair holds too, but the cell is also lost if the storage nodes were not paused: [B189](689-b189-trust-in-ntp-excuses-a-late-write.md). Both are open.
@@ -23,6 +24,7 @@ By someone who wrote none of them. What names no test was only read.
 
 ## Left
 
+- The oracle of expiry never turns trust in NTP on, and three of these faults need that.
 - A copy has every step, and steps are never dropped. Thousands of them would make each copy and each vote large. That was not measured.
 - `MayBeLate` ends after 10 s even if no master leads. Cells can then be late by the time for which etcd had no quorum.
 - A journal from before B184 that a power cut tore in its first two commits has no whole mark, and counts as a loss on that node. No release wrote one.

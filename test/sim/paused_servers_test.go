@@ -330,6 +330,11 @@ func TestTrustInNTPShortensNoLifeOfAPausedServersCell(t *testing.T) {
 	t.Run("they restart again", func(t *testing.T) {
 		writeAfterSleepingUnderNTP(t, func(v *versions) { toEach(v.stores, switchOff)() })
 	})
+	t.Run("the servers are fenced before the clocks are read", func(t *testing.T) {
+		writeAfterSleepingUnderNTP(t, func(v *versions) {
+			time.AfterFunc(3*time.Second, (&stage{trial: v.trial}).always(world.Lose, func(s world.Step) bool { return s.What == "clock.read" }))
+		})
+	})
 	t.Run("their votes bring back a record of the time", func(t *testing.T) {
 		writeAfterSleepingUnderNTP(t, func(v *versions) {
 			records := registry.New(v.Store())

@@ -28,7 +28,7 @@ type pace struct {
 }
 
 // hear notes which servers have the time, and settles the silences of those that are gone.
-func (j *judge) hear(round round, first bool) {
+func (j *judge) hear(round round, first, trustNTP bool) {
 	newcomer := j.weighed
 	if first {
 		newcomer = j.published.Heard
@@ -46,6 +46,9 @@ func (j *judge) hear(round round, first bool) {
 	}
 	if j.strangerWrote(round.readings, newcomer) {
 		j.silenceAt = j.run
+	}
+	if trustNTP && j.Gap && j.Synced { // The outage may yet count as running, and so as a part of their silences.
+		return
 	}
 	for id := range gone {
 		if j.mayHaveWrittenUnheard(round, id) {

@@ -114,7 +114,7 @@ func (j *judge) weigh(round round, trustNTP bool) {
 	if first {
 		j.began, j.Gap = max(j.run, j.published.Term+1), j.Gap || !witnessed && j.published.Run != 0
 	}
-	j.hear(round, first)
+	j.hear(round, first, trustNTP)
 
 	waited = j.Gap && (first || waited)
 	if j.waitUntil = 0; waited && !v.quorum {
