@@ -105,7 +105,17 @@ func (r *Registry) AdvanceWatermark(ctx context.Context, old Watermark, next clo
 
 // PutTime publishes a record and what goes with it, if old is still the latest.
 func (t *Term) PutTime(ctx context.Context, old Watermark, next clock.Record, now Time) error {
-	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, append(putWatermark(old, next), put(keyspace.TimeKey, now))...)
+	stored := datedTime{Time: now}
+	if next.StrictFrom != 0 {
+		stored.After = old.Revision
+	}
+	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, append(putWatermark(old, next), put(keyspace.TimeKey, stored))...)
+}
+
+// datedTime is the value of keyspace.TimeKey. The key's own revision does not date it, since a dead leader's write may land late.
+type datedTime struct {
+	Time
+	After kv.Revision `json:",omitzero"` // One that the leader had read. Cluster version 3 lacks it.
 }
 
 // Time is what one leader leaves the next, beside the Watermark, so that it can tell how much time has passed.
@@ -156,11 +166,11 @@ func (r *Registry) Time(ctx context.Context) (_ Time, found bool, _ error) {
 	return t, revision != 0, err
 }
 
-// TimeRevision returns the revision at which a leader last published the time.
+// TimeRevision returns a revision from just before a leader last published the time.
 func (r *Registry) TimeRevision(ctx context.Context) (kv.Revision, error) {
-	stored, revision, err := get[regainedTime](ctx, r, keyspace.TimeKey)
-	if stored.Published != 0 {
-		revision = min(revision, stored.Published) // A restored value may be from an etcd with higher revisions.
+	stored, revision, err := get[datedTime](ctx, r, keyspace.TimeKey)
+	if stored.After != 0 {
+		revision = min(revision, stored.After) // A restored value may be from an etcd with higher revisions.
 	}
 	return revision, err
 }

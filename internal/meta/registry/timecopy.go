@@ -97,12 +97,6 @@ func (r *Registry) RegainTime(ctx context.Context, on Identity, votes []timeline
 	if err != nil || best.Record.Run == old.Run && best.Record.Heard == old.Heard {
 		return nil, err
 	}
-	published, err := r.TimeRevision(ctx)
-	return append(putWatermark(old, best.Record), put(keyspace.TimeKey, regainedTime{best.Time, published})), err
-}
-
-// regainedTime is keyspace.TimeKey as RegainTime writes it. That write is no leader's, so it must not move TimeRevision.
-type regainedTime struct {
-	Time
-	Published kv.Revision `json:",omitzero"`
+	after, err := r.TimeRevision(ctx) // This write is no leader's, so it must not move that.
+	return append(putWatermark(old, best.Record), put(keyspace.TimeKey, datedTime{best.Time, after})), err
 }
