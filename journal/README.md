@@ -55,6 +55,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [843](843-cold-days-and-many-tablets.md) Cold days and many tablets: what did not pay
 - [958](958-rows-with-the-same-columns.md) Rows with the same columns are handled as rows
 - [959](959-what-did-not-pay-for-tidy-and-cold-rows.md) Tidy rows and cold days: what did not pay
+- [960](960-record-of-real-traffic.md) Record: real traffic after those three
 - [844](844-the-check-of-the-reductions.md) The check of the reductions
 - [845](845-a-record-of-schemas-and-fleets.md) A record of schemas and fleets, before and after
 - [834](834-the-check-of-the-reads.md) The check of the faster reads
