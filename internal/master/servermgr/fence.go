@@ -123,7 +123,7 @@ func (sm *Manager) fenceAndSeal(in registry.Incarnation) {
 		noted(func() error { return sm.Registry.Advance(sm.Ctx, in.ID, registry.Alive, registry.Dead) }),
 		noted(func() error { return sm.updateSegments(in) }),
 		noted(func() error { return sm.seal(in.ID) }),
-		noted(func() error { return sm.Time.PublishSilences(sm.Ctx) }), // Nobody would ask after a sealed server that they lack.
+		noted(func() error { return sm.Time.PublishSilences(sm.Ctx) }), // Before Sealed, since nobody looks for the silence of a sealed server.
 		noted(func() error { return sm.Registry.Advance(sm.Ctx, in.ID, registry.Dead, registry.Sealed) }),
 	)
 	if err == nil {

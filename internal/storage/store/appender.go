@@ -34,7 +34,7 @@ type appender struct {
 	file    disk.File
 	mark    mark
 	peer    *rpc.Peer
-	quiet   bool // As in storerpc.WriteRequest.
+	quiet   bool // The log writes little, so the node's journal may sync its appends: see storerpc.WriteRequest.
 
 	turn             notify.Signal    // Whoever writes to the file takes this first, and then raises it.
 	moreAcknowledged notify.Broadcast // Raised after segment.acknowledged, and after ended.
@@ -105,7 +105,7 @@ func (a *appender) writeAll(ctx context.Context) error {
 }
 
 // take appends the next bytes of the stream.
-func (a *appender) take(ctx context.Context, data []byte, patient bool) error {
+func (a *appender) take(ctx context.Context, data []byte, onBeat bool) error {
 	if err := a.arrive(); err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (a *appender) take(ctx context.Context, data []byte, patient bool) error {
 	fresh, err := a.skipCarried(data)
 	if offset := a.written.Load(); len(fresh) > 0 {
 		if err = a.write(ctx, fresh); err == nil {
-			a.makeDurable(journal.Record{Offset: offset, Data: fresh}, patient)
+			a.makeDurable(journal.Record{Offset: offset, Data: fresh}, onBeat)
 		}
 	}
 	if a.turn.Raise(); err == nil && len(fresh) < len(data) {
@@ -122,7 +122,7 @@ func (a *appender) take(ctx context.Context, data []byte, patient bool) error {
 	return err
 }
 
-// arrive must succeed before bytes are written.
+// arrive checks the fence, and notes that the writer was heard from. It must succeed before bytes are written.
 func (a *appender) arrive() error {
 	if err := a.fences.check(a.name.File.Writer); err != nil {
 		return err
@@ -132,9 +132,9 @@ func (a *appender) arrive() error {
 	return nil
 }
 
-// makeDurable has bytes synced that have just been written.
-func (a *appender) makeDurable(r journal.Record, patient bool) {
-	if !a.quiet || a.ended.Load() || !a.offer(a, r, patient) {
+// makeDurable asks for a sync of bytes that have just been written, and does not wait for it. acknowledge follows the sync.
+func (a *appender) makeDurable(r journal.Record, onBeat bool) {
+	if !a.quiet || a.ended.Load() || !a.offer(a, r, onBeat) {
 		a.more.Raise()
 	}
 }
@@ -186,7 +186,7 @@ func (a *appender) syncAll() error {
 			continue
 		}
 		began := time.Now()
-		if err := a.diskFailed(a.name, a.file.Sync(), a.failedBeside()); err != nil {
+		if err := a.diskFailed(a.name, a.file.Sync(), a.otherSyncError()); err != nil {
 			return err
 		}
 		if err := a.diskFailed(a.name, a.mark.raise(written)); err != nil {
@@ -202,7 +202,7 @@ func (a *appender) syncAll() error {
 	return nil
 }
 
-func (a *appender) failedBeside() error {
+func (a *appender) otherSyncError() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.segment.failed
@@ -220,8 +220,9 @@ func (a *appender) save(bytes int64) bool {
 	}
 }
 
-// acknowledge checks the fence under the lock that store.fence takes after
-// raising it, so either the fence's reply counts these bytes or they are refused.
+// acknowledge tells the writer that the segment's first bytes are synced, in its own file or in the journal.
+// A write is durable once two nodes have got past the check of the fence here. That is under the lock that store.fence
+// takes after raising the fence, so either the fence's reply counts these bytes or they are refused.
 func (a *appender) acknowledge(bytes int64) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()

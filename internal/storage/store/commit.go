@@ -71,8 +71,8 @@ type groupCommit struct {
 	missedSince time.Time
 }
 
-// offer reports whether the journal takes bytes that have been written to a segment's file. patient is storerpc.OnTheBeat.
-func (s *store) offer(a *appender, r journal.Record, patient bool) bool {
+// offer reports whether the journal takes bytes that have been written to a segment's file. onBeat is storerpc.OnTheBeat.
+func (s *store) offer(a *appender, r journal.Record, onBeat bool) bool {
 	if len(r.Data) > maxJournaledBytes || !s.hasRoomForJournal() {
 		return false
 	}
@@ -103,7 +103,7 @@ func (s *store) offer(a *appender, r journal.Record, patient bool) bool {
 	if g.bytes, g.appends = g.bytes+added, g.appends+1; g.bytes >= journalBytes {
 		c.turnOver.Raise()
 	}
-	b.hurried = b.hurried || !patient
+	b.hurried = b.hurried || !onBeat
 	s.dispatch()
 	return true
 }
