@@ -6,6 +6,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/storage/journal"
+	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/internal/storage/storerpc"
 )
 
@@ -39,11 +40,12 @@ func (s *store) carry(ctx context.Context, r *storerpc.CarryRequest) (*[]int64, 
 func (s *store) takeAll(appenders []*appender, extents []storerpc.Extent) {
 	held, taken := make(map[*appender]bool, len(appenders)), make([]int, 0, len(appenders))
 	for i, a := range appenders {
-		if a == nil || !held[a] && !a.tryTurn() {
+		e := &extents[i] // What a relay has damaged would reach all the copies.
+		if a == nil || !storefmt.Intact(e.Data, e.Name.Log()) || !held[a] && !a.tryTurn() {
 			continue
 		}
 		held[a] = true
-		if e := &extents[i]; e.Offset == a.written.Load() && len(e.Data) > 0 && a.arrive() == nil && a.tryWrite(tableLog, e.Data) == nil {
+		if e.Offset == a.written.Load() && a.arrive() == nil && a.tryWrite(tableLog, e.Data) == nil {
 			taken = append(taken, i)
 		}
 	}

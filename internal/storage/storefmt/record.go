@@ -52,6 +52,12 @@ func (r Record) Stamp(log ids.Log, position, durable ids.Position) {
 // Payload returns what was appended.
 func (r Record) Payload() []byte { return r[HeaderBytes:] }
 
+// Intact reports whether some bytes are exactly one undamaged record of a log.
+func Intact(b []byte, log ids.Log) bool {
+	h, ok := parseHeader(b, log)
+	return ok && len(b) == HeaderBytes+h.payloadBytes && crc32.Checksum(b[HeaderBytes:], castagnoli) == h.payloadSum
+}
+
 // HasZeros reports whether the record may have a whole sector of zeros, at some offset in a segment.
 func (r Record) HasZeros() bool {
 	var zeros [sectorBytes / 2]byte

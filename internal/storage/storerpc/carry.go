@@ -19,7 +19,7 @@ type CarryRequest struct {
 	Extents []Extent     // Those of one segment are in order.
 }
 
-// Extent is some bytes of a segment. Its writer may also send them itself.
+// Extent is one record of a segment. Its writer may also send them itself.
 type Extent struct {
 	_      struct{} `cbor:",toarray"`
 	Name   storefmt.Name

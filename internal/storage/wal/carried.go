@@ -66,7 +66,7 @@ func (c *Carriage) End(acknowledged []int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i, r := range c.replicas {
-		if i < len(acknowledged) && acknowledged[i] >= c.Parcel.Extent.End() {
+		if i < len(acknowledged) && acknowledged[i] >= c.Parcel.Extent.End() && acknowledged[i] <= r.link.queuedBytes {
 			r.noteSynced(acknowledged[i])
 		} else {
 			r.recall()

@@ -1,6 +1,7 @@
 package wal_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -107,5 +108,35 @@ func TestARelayCannotAppendToAFencedLog(t *testing.T) {
 	if c.End(acknowledged); f.writer.Wait(f.ctx, position) == nil || f.writer.Durable() >= position {
 		t.Error("the record is durable")
 	}
+	f.checkLog()
+}
+
+// A frame's checksum covers one hop. What a relay's memory damages would otherwise reach all three copies.
+func TestARecordThatARelayHasDamagedIsSentAgain(t *testing.T) {
+	for name, damage := range map[string]func([]byte){
+		"header":  func(b []byte) { b[8] ^= 1 },
+		"payload": func(b []byte) { b[len(b)-1] ^= 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startQuiet(t, 0)
+			position, c := f.handOverNext()
+			damaged := &wal.Carriage{Parcel: c.Parcel}
+			damaged.Parcel.Extent.Data = bytes.Clone(c.Parcel.Extent.Data)
+			damage(damaged.Parcel.Extent.Data)
+			c.End(f.carry(damaged, always))
+			f.must(f.writer.Wait(f.ctx, position))
+			f.write(2)
+			f.seal()
+			f.checkLog()
+		})
+	}
+}
+
+func TestARelayIsNotBelievedAboutBytesThatWereNeverWritten(t *testing.T) {
+	f := startQuiet(t, 0)
+	position, c := f.handOverNext()
+	c.End([]int64{1 << 40, 1 << 40, 1 << 40})
+	f.must(f.writer.Wait(f.ctx, position))
+	f.seal()
 	f.checkLog()
 }
