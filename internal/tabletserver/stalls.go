@@ -35,7 +35,8 @@ type steadiness int32
 const (
 	steady   steadiness = iota
 	unsteady            // It has stood still for a quarter of stallWindow.
-	stalling            // For half of that, in leastStalls spells or more, and ever since for a tenth of steadyWindow.
+	stalling            // For half of that, in leastStalls spells or more.
+	settling            // It was stalling, and has ever since stood still for a tenth of steadyWindow.
 )
 
 type stall struct {
@@ -77,9 +78,12 @@ func (m *stallMeter) observe(now time.Time, overslept time.Duration) {
 	count, recent := m.within(now, stallWindow)
 	_, all := m.within(now, steadyWindow)
 	verdict := steady
-	if count >= leastStalls && recent >= stallWindow/2 || m.verdict() == stalling && all >= steadyWindow/10 {
+	switch was := m.verdict(); {
+	case count >= leastStalls && recent >= stallWindow/2:
 		verdict = stalling
-	} else if recent >= stallWindow/4 {
+	case (was == stalling || was == settling) && all >= steadyWindow/10:
+		verdict = settling
+	case recent >= stallWindow/4:
 		verdict = unsteady
 	}
 	if m.latest.Swap(int32(verdict)) != int32(verdict) {
@@ -105,7 +109,7 @@ func (s *server) declareStalls(ctx context.Context, joined registry.Server) {
 				if declared = s.stalls.verdict(); declared == steady {
 					return s.Registry.DeclareSteady(ctx, joined)
 				}
-				return s.Registry.DeclareUnsteady(ctx, joined, declared == stalling)
+				return s.Registry.DeclareUnsteady(ctx, joined, registry.Unsteady{Stalling: declared == stalling, Settling: declared == settling})
 			})
 		}
 		select {

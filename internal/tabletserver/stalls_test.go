@@ -36,3 +36,23 @@ func TestWhichStallsAreTooMany(t *testing.T) {
 		})
 	}
 }
+
+// The master fences a server that is stalling while the others are steady.
+func TestNoServerIsLeftStallingAloneAfterASharedStall(t *testing.T) {
+	var last, other stallMeter
+	now := time.Now()
+	for range 14 {
+		now = now.Add(1300 * time.Millisecond)
+		last.observe(now, time.Second)
+		other.observe(now, 700*time.Millisecond)
+	}
+	if last.verdict() != stalling {
+		t.Fatalf("the verdict is %d", last.verdict())
+	}
+	for calm := calmSleep; calm < steadyWindow; calm += calmSleep {
+		last.observe(now.Add(calm), 0)
+		if other.observe(now.Add(calm), 0); last.verdict() == stalling && other.verdict() == steady {
+			t.Fatalf("it would be fenced %v after its last stall", calm)
+		}
+	}
+}

@@ -30,7 +30,15 @@ func (sm *Manager) stalling(m *Member) bool {
 	i, found := slices.BinarySearchFunc(unsteady, m.Incarnation, func(u registry.Unsteady, id ids.Incarnation) int {
 		return cmp.Compare(u.Incarnation, id)
 	})
-	return found && unsteady[i].Stalling && (!m.hasTablets() || !isSharedStall(len(unsteady), len(sm.All())))
+	return found && mustBeEmpty(unsteady[i], m.hasTablets(), isSharedStall(len(unsteady), len(sm.All())))
+}
+
+// mustBeEmpty takes no tablets from a server that is settling. After a shared stall, one is always the last to be steady.
+func mustBeEmpty(u registry.Unsteady, hasTablets, shared bool) bool {
+	if hasTablets {
+		return u.Stalling && !shared
+	}
+	return u.Stalling || u.Settling
 }
 
 func (m *Member) hasTablets() bool {

@@ -12,11 +12,13 @@ import (
 type Unsteady struct {
 	Incarnation ids.Incarnation
 	Stalling    bool // It has done so often enough to lose its tablets.
+	Settling    bool `json:",omitzero"` // It was Stalling a short while ago. It keeps its tablets, but gets none if it has none.
 }
 
 // DeclareUnsteady records that a server is. It fails if the server has lost its lease.
-func (r *Registry) DeclareUnsteady(ctx context.Context, s Server, stalling bool) error {
-	op := put(keyspace.Numbered(keyspace.UnsteadyPrefix, s.Incarnation), Unsteady{s.Incarnation, stalling})
+func (r *Registry) DeclareUnsteady(ctx context.Context, s Server, u Unsteady) error {
+	u.Incarnation = s.Incarnation
+	op := put(keyspace.Numbered(keyspace.UnsteadyPrefix, s.Incarnation), u)
 	op.Lease = s.Lease
 	_, err := r.kv.Txn(ctx, nil, op)
 	return err
