@@ -180,6 +180,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [871](871-an-http-write-is-confirmed-by-a-redirect.md) An HTTP write is confirmed by a redirect
 - [812](812-curl-fails-unless-it-follows.md) curl fails unless it follows the redirect
 - [895](895-the-promise-check-meets-relays-and-journals.md) The promise check covers relays, journals, reductions and HTTP
+- [989](989-the-promise-check-meets-the-off-site-copy.md) The promise check covers carried records, crowds and the off-site copy
 
 ## Speed
 

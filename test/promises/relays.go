@@ -61,16 +61,22 @@ func rises(of []*node, name string, seconds float64) []float64 {
 	return by
 }
 
-// watchCalm waits before a fault. Relays and journals get a verdict only if they were seen to carry writes then.
+// watchCalm waits before a fault. Relays, carried records and journals get a verdict only if they were seen to carry writes then.
 func watchCalm(seconds float64) {
-	var rows float64
-	for _, by := range rises(members("server"), "tern_server_relayed_rows_total", seconds) {
-		rows += by
-	}
+	counters, sums := []string{"tern_server_relayed_rows_total", "tern_relay_carried_records_total"}, make([]float64, 2)
+	together(len(counters), func(i int) {
+		for _, by := range rises(members("server"), counters[i], seconds) {
+			sums[i] += by
+		}
+	})
+	rows, carried := sums[0], sums[1]
 	journaling := len(slices.DeleteFunc(members("store"), func(n *node) bool { return len(n.journals()) == 0 }))
-	record("calm", map[string]any{"RelayedRows": rows, "StoresWithJournals": journaling})
+	record("calm", map[string]any{"RelayedRows": rows, "CarriedRecords": carried, "StoresWithJournals": journaling})
 	if count("calms"); rows > 0 {
 		count("calms in which owners took rows from relays", 82)
+	}
+	if carried > 0 {
+		count("calms in which relays carried log records", 98)
 	}
 	if journaling > 0 {
 		count("calms in which journals held records", 84)

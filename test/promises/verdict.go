@@ -33,6 +33,7 @@ var promises = map[int]string{
 	79: "new addresses, names and paths", 80: "instances", 81: "protected tables",
 	82: "relayed writes", 83: "a lost relay costs under 1 s", 84: "journals", 87: "a server that keeps stalling",
 	88: "reductions", 89: "the HTTP API", 90: "a rolling upgrade",
+	91: "a point has what was acknowledged", 92: "its rows are as they once were", 93: "the copy's age", 95: "a new site from the copy", 98: "carried log records",
 }
 
 var ledger = struct {
@@ -120,7 +121,7 @@ func report(v violation) {
 			all = append(all, promise)
 		}
 	}
-	for _, promise := range p(82, 84) { // Any write may have gone through a relay or a journal.
+	for _, promise := range p(82, 84, 98) { // Any write may have gone through a relay or a journal.
 		if ledger.exercised[promise] && slices.Contains(p(1, 3, 12, 13, 75), v.promises[0]) {
 			all = append(all, promise)
 		}
