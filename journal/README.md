@@ -344,6 +344,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [796](796-the-check-of-tablets-under-a-lag.md) The check of tablets under a lag: three races with a change of rules, appends, replay and tiering
 - [797](797-the-check-of-backups-under-wrong-clocks.md) The check of backups under wrong clocks: two restores that returned expired cells, and an early deletion
 - [793](793-the-check-of-time.md) The check of time: old records, trust in NTP, a server behind a relay, and the limits
+- [987](987-the-check-of-carried-logs-and-quotas.md) The check of carried logs, quotas and the fast paths
 - [795](795-the-check-of-the-upgrade.md) The check of the upgrade: an address that changes hands, damaged labels, and why B68 is no limit
 - [794](794-the-check-of-unconfirmed-folders.md) The check of unconfirmed folders: seals, open segments, folders that nodes go back to, and orderly stops
 - [798](798-the-check-by-a-second-reader.md) The check by a second reader: changed tests, a silent witness on an empty folder, and B148 at the upgrade
