@@ -71,21 +71,3 @@ func TestCellsThatCompressToNothingAreFlushedAllTheSame(t *testing.T) {
 		t.Fatal("twice the limit on unflushed cells was written, and nothing has been flushed")
 	}
 }
-
-func TestLargeMemtablesAreFlushedEarlyToShortenARecovery(t *testing.T) {
-	r := start(t, clustertest.Options{Servers: 1, LogBytes: 64 << 20})
-	small, large := r.create("small"), r.create("large")
-	r.must(small.Put(r.ctx, key(0), "f", nil, nil))
-	for i := range 34 { // Over a third of LogBytes, and a file's worth. Neither the log nor the memory is near its limit.
-		r.must(large.Put(r.ctx, key(i), "f", nil, make([]byte, 1<<20)))
-	}
-	r.eventually(func() error {
-		if stored := r.storedBytes("large"); stored == 0 {
-			return fmt.Errorf("the large table has %d bytes in files", stored)
-		}
-		return nil
-	})
-	if r.storedBytes("small") > 0 {
-		t.Error("a memtable of one cell was flushed too")
-	}
-}

@@ -13,8 +13,6 @@ import (
 const (
 	// reserveShare of the cores is kept idle while there is interactive work.
 	reserveShare = 0.15
-	// Work that could be left undone needs spareShare of the cores to be idle.
-	spareShare = 0.3
 	// However busy the machine is, bulk work gets leastShare of the cores, or leastCores if that is more.
 	leastShare = 1.0 / 32
 	leastCores = 0.25
@@ -65,7 +63,6 @@ type Scheduler struct {
 	next     time.Time     // When the stints so far are paid for.
 	charged  time.Duration // Since adjusted.
 	adjusted time.Time
-	spare    bool // See HasSpareCores.
 }
 
 // NewScheduler returns nil if machine is nil.
@@ -103,19 +100,6 @@ func (s *Scheduler) Expedite() (end func()) {
 	s.machine.Working(true)
 	s.awaited.Add(1)
 	return func() { s.awaited.Add(-1) }
-}
-
-// HasSpareCores reports whether enough have lately been idle for work that could be left undone.
-func (s *Scheduler) HasSpareCores() bool {
-	if s == nil {
-		return true
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if now := time.Now(); now.Sub(s.adjusted) >= adjustEvery {
-		s.adjust(now)
-	}
-	return s.spare && s.awaited.Load() == 0
 }
 
 // Waited returns for how long bulk work has been held back, summed over its tasks.
@@ -162,7 +146,6 @@ func (s *Scheduler) adjust(now time.Time) {
 		least = max(awaitedShare*cores, 1)
 	}
 	idle := s.machine.Idle()
-	s.spare = idle >= spareShare*cores
 	s.budget = max(min(s.budget+gain*(idle-reserveShare*cores), used+headroomShare*cores), least)
 	if now.Sub(s.began) >= time.Duration(s.busyUntil.Load()) {
 		s.budget = math.Inf(1)

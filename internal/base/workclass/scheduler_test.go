@@ -98,14 +98,6 @@ func TestNoTurnTakesLongerThanTheLimitOrItsContext(t *testing.T) {
 	})
 }
 
-func TestOnlyAMachineWithIdleCoresHasSomeToSpare(t *testing.T) {
-	for others, want := range map[float64]bool{5: true, 10: false} {
-		if got := NewScheduler(&fakeMachine{others: others, bulk: new(atomic.Int64)}).HasSpareCores(); got != want {
-			t.Errorf("with %v of 12 cores busy, HasSpareCores is %v", others, got)
-		}
-	}
-}
-
 func TestOtherBulkWorkStandsAsideOnlyWhileAwaitedWorkRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := NewScheduler(&fakeMachine{bulk: new(atomic.Int64)})

@@ -181,7 +181,7 @@ func (tg *Group) Advise(a Advice) {
 	if old := tg.advice.Swap(&a); old == nil || old.Settings != a.Settings {
 		tg.changed()
 	}
-	tg.maintenance.Configure(a.Settings, a.Servers)
+	tg.maintenance.Configure(a.Settings)
 }
 
 // LimitMemtables puts a limit of at most MemtableBytes in the place of that.

@@ -21,8 +21,6 @@ const (
 	// file and a catalog write, which is what makes small tablets affordable.
 	flushBytes   = 32 << 20
 	flushTablets = 512
-	// quickReplaysPerLog makes the default LogBytes so many times the cells, before compression, that a busy server replays within a second.
-	quickReplaysPerLog = 6
 	// idleFlush is how long a tablet goes unwritten before it is flushed, so that
 	// compaction learns of its deletes.
 	idleFlush = time.Minute
@@ -205,7 +203,7 @@ type flushCandidate struct {
 // lockDueForFlush picks the tablets for one flush: those that hold back the
 // oldest part of a log that is too long; if memory is short the fullest, whose
 // files will be the largest; and any whose flush would otherwise grow too long, since a
-// split or a move has to wait for it. Those that have gone idle, keep expired records in the log, or would slow a recovery, can wait
+// split or a move has to wait for it. Those that have gone idle, or that keep expired records in the log, can wait
 // until no other flush runs, which leaves the cores to requests.
 func (m *Manager) lockDueForFlush(shortOfMemory, alone bool) (batch []*Tablet) {
 	var candidates []flushCandidate
@@ -241,11 +239,6 @@ func (m *Manager) lockDueForFlush(shortOfMemory, alone bool) (batch []*Tablet) {
 		})
 	}
 	take(func(c flushCandidate) bool { return c.written > m.cfg.Admission.FlushAbove() })
-	if alone && len(batch) == 0 && m.shouldShortenReplay() {
-		if best := costliestToReplay(candidates, m.cfg.Log.Last()); best != nil {
-			take(func(c flushCandidate) bool { return c.Tablet == best })
-		}
-	}
 	if alone {
 		// Thousands that go idle one by one would otherwise get a file each.
 		idle := idleFlush
@@ -257,24 +250,6 @@ func (m *Manager) lockDueForFlush(shortOfMemory, alone bool) (batch []*Tablet) {
 	}
 	slices.SortFunc(batch, Compare)
 	return batch
-}
-
-// shouldShortenReplay reports whether the other servers would take over a second to recover the memtables, and there are cores to spare.
-func (m *Manager) shouldShortenReplay() bool {
-	others := max(m.servers.Load()-1, 2)
-	return m.cfg.Memtables.Size().Written/others > m.cfg.LogBytes/quickReplaysPerLog && m.cfg.Scheduler.HasSpareCores()
-}
-
-// costliestToReplay returns one of the candidates that fill a file by themselves, and so cost compaction little if they are flushed early; or nil.
-// It goes by size times age, since a replay sorts the unflushed cells, and reads the log back to the oldest.
-func costliestToReplay(candidates []flushCandidate, last ids.Position) (best *Tablet) {
-	var most float64
-	for _, c := range candidates {
-		if cost := float64(c.written) * float64(last-c.oldest+1); cost > most && c.written >= flushBytes && !c.CompactionPresses() {
-			best, most = c.Tablet, cost
-		}
-	}
-	return best
 }
 
 // earlyLogLimit returns the length of the log at which to flush the oldest of some candidates, of

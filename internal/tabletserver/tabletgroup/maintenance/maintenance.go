@@ -64,7 +64,6 @@ type Manager struct {
 
 	packQueue  chan *Tablet
 	flushes    atomic.Int32 // How many are running.
-	servers    atomic.Int64 // In the cluster.
 	logExpiry  logExpiry
 	flushCheck notify.Signal
 
@@ -110,9 +109,8 @@ func (m *Manager) Run() {
 	running.Wait()
 }
 
-// Configure replaces the settings, and the number of servers.
-func (m *Manager) Configure(s wire.Settings, servers int) {
-	m.servers.Store(int64(servers))
+// Configure replaces the settings.
+func (m *Manager) Configure(s wire.Settings) {
 	m.pushback.Store(s.Pushback)
 	m.pacer.SetLimit(s.CompactionBytesPerS)
 }

@@ -19,7 +19,7 @@ func TestBugAReportShowsATabletAtTheWallAndNoneThrottled(t *testing.T) {
 	deep.depth.Store(backpressure.MaxDepth)
 	m := New(t.Context(), Config{}, fixedGroup{tablets: []*Tablet{deep}})
 	for want, pushesBack := range []bool{false, true} {
-		m.Configure(wire.Settings{Pushback: pushesBack}, 3)
+		m.Configure(wire.Settings{Pushback: pushesBack})
 		var load wire.Load
 		m.AddTablets(&load)
 		if load.Throttled != want {
