@@ -76,6 +76,9 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [076](076-callers-that-never-read.md) Callers that never read
 - [832](832-classes-of-work.md) Bulk work takes what is idle
 - [950](950-limits-on-tokens-and-tables.md) Limits on tokens and tables ride on the master's polls
+- [951](951-a-shorter-replay.md) What a shorter replay costs
+- [952](952-headroom-for-bulk-work.md) Headroom for bulk work
+- [953](953-record-of-the-limits-under-disturbance.md) The limits under disturbance
 
 ## The log and the storage nodes
 
