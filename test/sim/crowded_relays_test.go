@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/cluster/relaygroup"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/relay"
+	"github.com/terntables/tern/test/sim/world"
 )
 
 // largeStage has a writer to which its cluster is large, and a row of notes on each server.
@@ -50,6 +53,13 @@ func (st *largeStage) writeAll(family, value string) error {
 	return st.writer.Table(notes).Write(st.within(serviceLimit), &b)
 }
 
+// delayDeliveries makes an owner too slow for the relays, and for nobody else: one that is cut off may be fenced.
+func (st *largeStage) delayDeliveries(owner *node) (stop func()) {
+	return st.always(world.Tardy, func(s world.Step) bool {
+		return slices.ContainsFunc(st.relays, func(from *node) bool { return step(from.Host, string(relay.Deliver), owner.Host)(s) })
+	})
+}
+
 func (st *largeStage) expectAll(value string) {
 	for i := range st.servers {
 		st.expect(string(rune('A'+i)), value)
@@ -58,7 +68,7 @@ func (st *largeStage) expectAll(value string) {
 
 func TestInALargeClusterWritersDoNotTurnToOwnersThatAreBrieflySilent(t *testing.T) {
 	onLargeStage(t, func(st *largeStage) {
-		time.AfterFunc(1500*time.Millisecond, st.Cut(hostsOf(st.owners...), hostsOf(st.relays...)))
+		time.AfterFunc(5*time.Second, st.delayDeliveries(st.owners[0]))
 		if calls := st.callsOf(func() { st.must(st.writeAll("f", "second")) }); calls[string(wire.Write)] > 0 {
 			t.Errorf("the write took %v", calls)
 		}
@@ -68,7 +78,7 @@ func TestInALargeClusterWritersDoNotTurnToOwnersThatAreBrieflySilent(t *testing.
 
 func TestInALargeClusterAWideWriteStillFindsOwnersThatNoRelayReaches(t *testing.T) {
 	onLargeStage(t, func(st *largeStage) {
-		defer st.Cut(hostsOf(st.relays...), hostsOf(st.owners[0]))()
+		defer st.delayDeliveries(st.owners[0])()
 		st.must(st.writeAll("f", "second"))
 		began := time.Now()
 		if st.must(st.writeAll("f", "third")); time.Since(began) > time.Second {
