@@ -46,7 +46,33 @@ func Cut(roster []registry.Server) [][]registry.Server {
 			return cmp.Compare(xxhash.Sum64String(a.Name), xxhash.Sum64String(b.Name))
 		})
 	}
+	spread(groups)
 	return groups
+}
+
+// spread gives each group a relay, and then a deputy, on the machine that has the fewest of those so far.
+// Every writer calls every relay, so two on one machine can fill its link.
+func spread(groups [][]registry.Server) {
+	posts := map[string]int{}
+	machine := func(s registry.Server) string {
+		host, _, _ := net.SplitHostPort(s.Addr)
+		return host
+	}
+	for post := range 2 {
+		for _, members := range groups {
+			if post >= len(members) {
+				continue
+			}
+			best := post
+			for i := post; i < len(members); i++ {
+				if posts[machine(members[i])] < posts[machine(members[best])] {
+					best = i
+				}
+			}
+			members[post], members[best] = members[best], members[post]
+			posts[machine(members[post])]++
+		}
+	}
 }
 
 // Phase returns how far into each interval a group's beats come, from 0 to 1.

@@ -57,7 +57,7 @@ func place(m *local.Manifest, own bool, domains int) (nodes []placed) {
 func relays(m *local.Manifest) (names []string) {
 	var roster []registry.Server
 	for _, n := range m.WithRole(local.Server) {
-		roster = append(roster, registry.Server{Name: n.Name})
+		roster = append(roster, registry.Server{Name: n.Name, Addr: n.Addr})
 	}
 	for _, group := range relaygroup.Cut(roster) {
 		if len(group) > 0 {
