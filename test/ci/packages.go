@@ -29,6 +29,8 @@ type goTest struct {
 	name  string
 	calls map[string]bool // The names of testkit that its own body mentions.
 	slow  bool
+	// fakeClock says that it uses synctest, itself or through the functions of its package's test files.
+	fakeClock bool
 }
 
 // testName is go test's rule.
@@ -65,6 +67,7 @@ func dirOf(importPath string) string {
 
 func readPackage(dir string, files []string) (goPackage, error) {
 	pkg := goPackage{dir: dir, imports: map[string]bool{}, uses: map[string]bool{}}
+	mentions := mentionedBy{}
 	for _, name := range files {
 		file, err := parser.ParseFile(token.NewFileSet(), filepath.Join(dir, name), nil, parser.ParseComments)
 		if err != nil {
@@ -74,6 +77,7 @@ func readPackage(dir string, files []string) (goPackage, error) {
 			pkg.imports[dirOf(strings.Trim(spec.Path.Value, `"`))] = true
 		}
 		noteTestkit(file, pkg.uses)
+		mentions.add(file)
 		for _, decl := range file.Decls {
 			if f, ok := decl.(*ast.FuncDecl); ok && f.Recv == nil && testName.MatchString(f.Name.Name) && f.Name.Name != "TestMain" {
 				t := goTest{name: f.Name.Name, calls: map[string]bool{}}
@@ -88,7 +92,37 @@ func readPackage(dir string, files []string) (goPackage, error) {
 			}
 		}
 	}
+	fake := mentions.reaching("synctest", map[string]bool{})
+	for i, t := range pkg.tests {
+		pkg.tests[i].fakeClock = fake[t.name]
+	}
 	return pkg, nil
+}
+
+// mentionedBy has, for each identifier, the functions and methods in which it stands.
+type mentionedBy map[string][]string
+
+func (m mentionedBy) add(file *ast.File) {
+	for _, decl := range file.Decls {
+		if f, ok := decl.(*ast.FuncDecl); ok {
+			for node := range ast.Preorder(f) {
+				if id, ok := node.(*ast.Ident); ok {
+					m[id.Name] = append(m[id.Name], f.Name.Name)
+				}
+			}
+		}
+	}
+}
+
+// reaching adds the functions that mention a name, or that mention one which does.
+func (m mentionedBy) reaching(name string, found map[string]bool) map[string]bool {
+	for _, f := range m[name] {
+		if !found[f] {
+			found[f] = true
+			m.reaching(f, found)
+		}
+	}
+	return found
 }
 
 func noteTestkit(code ast.Node, names map[string]bool) {

@@ -115,6 +115,11 @@ func (p planner) test(step string, pkg goPackage, t goTest) *job {
 		if pkg.dir != e2e && pkg.dir != bench && pkg.dir != ingest { // Those start whole clusters of processes.
 			j.threads = fewThreads
 		}
+		// Go 1.26's detector crashes if two threads run timers of one bubble at once.
+		// It goes by what orders two accesses, not by when they happen, so one thread will do.
+		if t.fakeClock {
+			j.threads = 1
+		}
 	}
 	if pkg.dir == simulation {
 		j.class = simulated
