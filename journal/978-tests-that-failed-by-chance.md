@@ -1,9 +1,18 @@
 # Tests that failed by chance
 
-Two of 4,012 tests failed in a whole run of 8f239e57, and neither had failed before. With so many tests, a rate of one in a few hundred is enough to spoil most runs.
-Running a failed test again was no option, since three of the four causes below were faults and not noise in the test.
+## Problem
 
-So the 1,535 cheap tests were each repeated for about 6 CPU seconds, up to 150 times, with four and with eight threads, on crowded cores.
+Two of 4,012 tests failed in a whole run of 8f239e57. With so many tests, a rate of one in a few hundred is enough to spoil most runs.
+
+## Options
+
+- Run a failed test again. That would have hidden the two faults of the product below.
+- Repeat the whole run. It takes 38,000 CPU seconds, and tries each test once.
+- Repeat the cheap tests many times, and find the cause of every failure.
+
+## Choice
+
+The third. The 1,535 cheap tests were each repeated for about 6 CPU seconds, up to 150 times, with four and with eight threads, on crowded cores.
 Two failed, and one more passed the 400 s that all its repeats were given. The costly tests, which start processes, were not repeated.
 
 | test | rate | cause | change |
@@ -12,3 +21,7 @@ Two failed, and one more passed the 400 s that all its repeats were given. The c
 | `TestBugAPredicateHoldsItsRowWithoutEnd` | 3 of 60 | The predicate's timer began before its clock was read. After a delay between the two, the caller got a cancellation in place of the final refusal. | The clock is read first. 0 of 100. |
 | `TestAFullBlockCacheTakesNoMoreHeapThanItsBudget` | once, and 0 of 18 | The failure's own message was lost, so this is inferred. 400 readings in a row showed that an idle server of 2,000 tablets holds 3 to 5 MB more for a moment, again and again. The test has about 2.5 MB of room below, and 3.5 above. | The median of five readings. The limits are the same. |
 | `TestWritesThatWaitForAFrozenServerFollowItsTablets`, with `-race` | 6 of 300 | Go's race detector crashed, as in [061](061-faults-at-the-seams.md) (golang/go#78156). Only the simulation was guarded against that. | `.ci/run` gives one thread to every test that reaches `synctest` under the detector. Without it they keep their threads. |
+
+## Wrong guesses
+
+- That a flush of the catalog had met the reading of the heap. The passing allocations go on when nothing flushes.
