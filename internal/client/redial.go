@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
@@ -31,7 +30,8 @@ func (r *redials) note(err error) {
 	if !errs.Is(err, errs.Unreachable) {
 		return
 	}
-	if r.failed++; errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+	var timed interface{ Timeout() bool }
+	if r.failed++; errors.Is(err, context.DeadlineExceeded) || errors.As(err, &timed) && timed.Timeout() {
 		r.failed += silentRedials - 1
 	}
 }
