@@ -26,10 +26,6 @@ import (
 // beatEvery is the time between a busy relay's calls to one owner. The cost of a group is nearly inverse to it, and a batch may take 50 ms.
 const beatEvery = 20 * time.Millisecond
 
-// A beat goes after fullBeatEvery if it has fullCells for each owner, which cost about as much as the call does.
-// Owners take longer over such beats, and writers with few batches in flight would otherwise miss every other one.
-const fullBeatEvery, fullCells = beatEvery / 2, 320
-
 // manyWrites is enough in a beat that chance seldom halves them.
 const manyWrites = 12
 
@@ -78,7 +74,6 @@ type Relay struct {
 type beat struct {
 	deliveries []*delivery
 	writes     int
-	cells      int
 	timer      *time.Timer   // Sends it.
 	pause      time.Duration // The interval by which the timer is set.
 	afterLast  bool          // Its first write came when all earlier beats were over.
@@ -181,7 +176,6 @@ func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) ([]seat, *b
 			seats[i] = seat{d, len(d.shares) - 1}
 		}
 	}
-	b.cells += cells.Len()
 	r.schedule(b)
 	return seats, b
 }
@@ -226,10 +220,8 @@ func (r *Relay) schedule(b *beat) {
 	switch {
 	case b.afterLast && b.writes >= r.lastWrites && (r.lastWrites == 1 || time.Since(r.answeredAt) < returnWithin):
 		pause = 0 // The last beat's writers send batch after batch, and have nobody else to wait for.
-	case b.writes > 1 && b.cells >= fullCells*len(b.deliveries):
-		pause = fullBeatEvery
 	case r.usualWrites >= manyWrites && 2*float64(r.lastWrites) < r.usualWrites:
-		pause = fullBeatEvery // Most writers have just missed a beat, waiting for the one before.
+		pause = beatEvery / 2 // Most writers have just missed a beat, waiting for the one before.
 	}
 	// Beats that overlap cost as much as any, and would make a busy group slower still.
 	pause = max(pause, time.Duration(min(r.unanswered, 2))*beatEvery)
