@@ -100,6 +100,9 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [929](929-the-first-second-with-a-zone-down.md) The first second with a zone down
 - [930](930-a-third-copy-on-slow-disks.md) How long a third copy has on slow disks
 - [931](931-record-of-recovery-of-a-quiet-log.md) A record of the recovery of a quiet log
+- [935](935-the-relay-carries-the-logs.md) The relay carries its owners' log records
+- [936](936-what-a-wide-batch-waits-for.md) What a wide batch waits for
+- [937](937-wide-writers-keep-to-relays.md) Wide writers keep to relays
 - [330](330-a-disk-that-comes-back.md) A disk that comes back is believed again
 - [331](331-a-seal-does-not-wait-for-a-hung-disk.md) A seal does not wait a minute for a hung disk
 - [332](332-writes-larger-than-the-room-left.md) Writes that are larger than the room left
