@@ -37,6 +37,20 @@ Other benchmarks, with the commands and the old figures of [912](912-record-of-s
 | | scan p99, and calm | 3.2 (3.6) | 3.4 (7.0) |
 | | worst write | 386 | 398 |
 
+## Without the early flush
+
+At e276a055. In the second run the machine's cores waited 23 s for the host's.
+
+| `kill-server` | tablets back, s | the others' scan p99 | their batch p99 | calm CPU, s a million |
+| --- | --- | --- | --- | --- |
+| by default | **2.48, 3.01** | **17.1, 13.0** | **52**, 38 | 3.70, 3.16 |
+| `--server-flags=--log-bytes=128MiB` | 0.72 | **12.8** | 29 | 3.83 |
+
+So by default a recovery under load is still slower than the 1.3 to 1.9 s of 82e4e8d6, which did not pace it. And the calm CPU varies so much that the early flush's cost is only roughly known.
+
+One run of `hot-range` had a batch p99 of **46**, a scan p99 of **17**, a worst write of 66 and 24 moves. So its longer tail is not the early flush's. Its cause is not established.
+Two changes could explain it: larger pieces have more to flush when they move, and the lightly loaded servers that receive them run on one processor.
+
 ## Tests
 
 `TestLargeMemtablesAreFlushedEarlyToShortenARecovery` and `TestOnlyAMachineWithIdleCoresHasSomeToSpare` went with the early flush.
