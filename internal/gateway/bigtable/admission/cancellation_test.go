@@ -1,8 +1,11 @@
 package admission
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,5 +50,44 @@ func TestBugCancelledCallsAreReadSlowly(t *testing.T) {
 		if took := time.Since(began); took > 200*time.Millisecond {
 			t.Errorf("the ping was answered after %v", took)
 		}
+	})
+}
+
+func TestASmallWriteThatIsReadWithItsCancellationIsNotServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var served atomic.Int32
+		l := bufconn.Listen(1 << 20)
+		s := NewServer(nil, func(context.Context, string) (*client.Client, error) { served.Add(1); return nil, nil }, metrics.NewCalls(nil, "gateway"))
+		defer s.Stop()
+		pb.RegisterBigtableServer(s, pinged{})
+		s.MergeCalls(func(*client.Client, []SmallWrite) []MergedWrite { return nil }, pb.Bigtable_PingAndWarm_FullMethodName)
+		go func() { _ = s.Serve(t.Context(), l) }()
+		socket, err := l.Dial()
+		testkit.Check(t, err)
+		go func() { _, _ = io.Copy(io.Discard, socket) }()
+		frames := bytes.NewBufferString(http2.ClientPreface)
+		framer := http2.NewFramer(frames, nil)
+		flush := func() {
+			_, err := frames.WriteTo(socket)
+			testkit.Check(t, err)
+			synctest.Wait()
+		}
+		callAlone := func(id uint32) {
+			testkit.Check(t, sendCall(framer, id, "authorization", strings.Repeat("y", maxHeldHeaderBytes)))
+			testkit.Check(t, framer.WriteData(id, true, make([]byte, 5)))
+			flush()
+		}
+		testkit.Check(t, framer.WriteSettings())
+		callAlone(1) // The caller is now known.
+		id := uint32(3)
+		for range 5 * grpcconn.MaxCalls { // If they were not ended, the last call would be refused.
+			testkit.Check(t, sendCall(framer, id, "x", "y"))
+			testkit.Check(t, framer.WriteData(id, true, make([]byte, 5)))
+			testkit.Check(t, framer.WriteRSTStream(id, http2.ErrCodeCancel))
+			flush()
+			id += 2
+		}
+		callAlone(id)
+		testkit.Equal(t, "the calls that were served", served.Load(), 2)
 	})
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/budget"
@@ -179,8 +181,15 @@ func (c *connection) Begin(stream *grpcconn.Stream) {
 	}
 }
 
-// serveAlone gives a call a goroutine.
+var errGivenUp = status.Error(codes.Canceled, "the caller has given the request up")
+
+// serveAlone gives a call a goroutine, unless it has been cancelled. Callers who cancel wait for no answer, so nothing slows them
+// down: a reader that waited for a goroutine for each such call could fall ever further behind, and the answers to its pings with it.
 func (c *connection) serveAlone(a arrival) {
+	if a.Cancelled() {
+		a.end(c.server, errGivenUp, time.Now())
+		return
+	}
 	c.starting <- struct{}{}
 	c.server.spawn(func() { c.server.serve(c, a) })
 }
