@@ -4,6 +4,7 @@ package main
 import (
 	"flag"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -40,7 +41,8 @@ func table(bytes, rows, scans float64) string {
 	line("storage nodes, of 8 TB each", count, func(c cluster) float64 { return c.stores })
 	line("volumes", count, func(c cluster) float64 { return c.volumes })
 	line("busy cores, of both kinds together", count, func(c cluster) float64 { return c.cores() })
-	line("a server: writes called a second", count, func(c cluster) float64 { return c.calls / c.servers })
+	line("a server: writes called a second", count, func(c cluster) float64 { return c.deliveries / c.servers })
+	line("a relay: writes called a second", count, func(c cluster) float64 { return c.relayCalls / math.Ceil(c.servers/groupServers) })
 	line("a server: tablets, with all their footers", space, func(c cluster) float64 {
 		return c.tablets / c.servers * (idleTabletBytes + slices*footerBytes)
 	})
@@ -57,6 +59,6 @@ func table(bytes, rows, scans float64) string {
 	line("a volume is down to one copy, in a year", odds, func(c cluster) float64 { return c.downTo(1) })
 	line("a volume is lost, in a year", odds, func(c cluster) float64 { return c.downTo(0) })
 	line("a volume is lost, if 1% of the nodes are destroyed at once", odds, cluster.lossInDisaster)
-	line("the leading master's heap in a cold start", space, func(c cluster) float64 { return c.tablets * masterRowBytes })
+	line("the leading master's memory in a cold start", space, func(c cluster) float64 { return c.tablets * masterRowBytes })
 	return b.String()
 }

@@ -5,12 +5,12 @@ import "math"
 // CPU seconds of servers and storage nodes together, by least squares over the runs
 // of bench/results/unit-costs.jsonl that are marked as fitted.
 const (
-	cpuPerServerSecond = 20e-3
-	cpuPerTabletSecond = 3.9e-6
-	cpuPerRow          = 1.5e-6
-	cpuPerCall         = 89e-6
-	cpuPerSync         = 277e-6 // Of one copy, with the messages that go with it.
-	cpuPerScan         = 753e-6
+	cpuPerServerSecond = 47900e-6 // With its 2,000 tablets, and its share of the storage nodes.
+	cpuPerRow          = 1.73e-6
+	cpuPerShare        = 6.48e-6 // The rows of one batch for one server.
+	cpuPerRelayCall    = 63.2e-6
+	cpuPerDelivery     = 329e-6 // A relay's call to a server, with its log record and its share of the syncs.
+	cpuPerScan         = 727e-6
 )
 
 // Unit sizes: docs/operating/sizing.md says where each is from.
@@ -22,7 +22,7 @@ const (
 	topIndexShare    = 0.51e-3 // Of the stored bytes, as are the next two.
 	blockIndexShare  = 30.5e-3
 	filterShare      = 84e-3
-	masterRowBytes   = 7600 // For each tablet, during a cold start.
+	masterRowBytes   = 1130 // For each tablet, at the peak of a cold start.
 	largestOfVolumes = 0.18 // Its share of a storage node's bytes, in a simulation of files.Pick.
 )
 
@@ -33,7 +33,8 @@ const (
 	volumesPerStore = 8
 	repairRate      = 64 << 20
 	lostAfter       = 300.0
-	logGathering    = 6e-3
+	groupServers    = 30
+	beatsPerSecond  = 50
 )
 
 // Chosen, or assumed.
@@ -48,18 +49,21 @@ const (
 )
 
 // traffic is what a cluster does in a second.
-type traffic struct{ servers, tablets, rows, calls, syncs, scans float64 }
+type traffic struct{ servers, tablets, rows, scans, shares, relayCalls, deliveries, syncs float64 }
 
 func (t traffic) cores() float64 {
-	return t.servers*cpuPerServerSecond + t.tablets*cpuPerTabletSecond +
-		t.rows*cpuPerRow + t.calls*cpuPerCall + t.syncs*cpuPerSync + t.scans*cpuPerScan
+	return t.servers*cpuPerServerSecond + t.rows*cpuPerRow + t.scans*cpuPerScan +
+		t.shares*cpuPerShare + t.relayCalls*cpuPerRelayCall + t.deliveries*cpuPerDelivery
 }
 
-// batched fills in the calls and syncs of unsorted batches for ten servers or more. It
-// takes the worst case, of so many clients that no two batches share a call.
+// batched fills in what unsorted batches take on their way through relays. It takes the worst case, of so many clients that no two batches share a call.
 func (t traffic) batched(rowsEach float64) traffic {
-	t.calls = t.rows / rowsEach * t.servers * (1 - math.Pow(1-1/t.servers, rowsEach))
-	t.syncs = copies * t.servers / (t.servers/t.calls + logGathering)
+	met := func(places float64) float64 { return t.rows / rowsEach * places * (1 - math.Pow(1-1/places, rowsEach)) }
+	busyBeats := func(places float64) float64 {
+		return places * beatsPerSecond * (1 - math.Exp(-met(places)/places/beatsPerSecond))
+	}
+	groups := math.Ceil(t.servers / groupServers)
+	t.shares, t.relayCalls, t.deliveries, t.syncs = met(t.servers), met(groups), busyBeats(t.servers), copies*busyBeats(groups)
 	return t
 }
 

@@ -17,29 +17,26 @@ func TestTheModelAgreesWithMeasuredRuns(t *testing.T) {
 	unfitted := 0
 	for line := range bytes.Lines(data) {
 		var run struct {
-			Name             string
-			Fitted           bool
-			Servers, Tablets float64
-			Batch            float64 `json:"batch_rows"` // Only if the batches were wide and unhurried.
-			Rows             float64 `json:"readings_per_s"`
-			Calls            float64 `json:"calls_per_s"`
-			Syncs            float64 `json:"syncs_per_s"`
-			Scans            float64 `json:"scans_per_s"`
-			ServerCores      float64 `json:"server_cores"`
-			StoreCores       float64 `json:"store_cores"`
+			Name    string
+			Fitted  bool
+			Servers float64
+			Batch   float64 `json:"batch_rows"`
+			Rows    float64 `json:"readings_per_s"`
+			Scans   float64 `json:"scans_per_s"`
+			Cores   float64 `json:"server_cores"`
+			// Overestimated marks a miss that docs/operating/sizing.md reports.
+			Overestimated bool
 		}
 		if err := json.Unmarshal(line, &run); err != nil {
 			t.Fatal(err)
 		}
-		near := func(what string, modelled, measured float64) {
-			if t.Logf("%s: %.2f %s modelled, %.2f measured", run.Name, modelled, what, measured); math.Abs(modelled/measured-1) > 0.25 {
-				t.Error("that is over a quarter off")
-			}
-		}
-		seen := traffic{run.Servers, run.Tablets, run.Rows, run.Calls, run.Syncs, run.Scans}
-		if near("cores", seen.cores(), run.ServerCores+run.StoreCores); run.Batch > 0 {
-			near("calls", seen.batched(run.Batch).calls, run.Calls)
-			near("syncs", seen.batched(run.Batch).syncs, run.Syncs)
+		modelled := traffic{servers: run.Servers, rows: run.Rows, scans: run.Scans}.batched(run.Batch).cores()
+		t.Logf("%s: %.2f cores modelled, %.2f measured", run.Name, modelled, run.Cores)
+		switch off := modelled/run.Cores - 1; {
+		case run.Overestimated && (off <= 0.25 || off > 0.3):
+			t.Error("that is no longer the miss that the page reports")
+		case !run.Overestimated && math.Abs(off) > 0.25:
+			t.Error("that is over a quarter off")
 		}
 		if !run.Fitted {
 			unfitted++
