@@ -10,7 +10,7 @@ Before such a trim, the server has all tablets of the catalog flushed. It asked 
 
 ## Fix
 
-Each tablet has the limit to itself, and 16 are flushed at a time.
+Each tablet has the limit to itself, and 16 are flushed at a time. In two of three later runs some attempts still timed out, within half a minute of the flush of every tablet. None did after that.
 
 ## Test
 
