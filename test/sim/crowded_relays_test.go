@@ -88,6 +88,21 @@ func TestInALargeClusterAWideWriteStillFindsOwnersThatNoRelayReaches(t *testing.
 	})
 }
 
+func TestInALargeClusterWritersWaitOnlyOnceForAnOwnerThatStaysTooSlowForRelays(t *testing.T) {
+	onLargeStage(t, func(st *largeStage) {
+		defer st.delayDeliveries(st.owners[0])()
+		st.must(st.writeAll("f", "second"))
+		for i := range 10 {
+			time.Sleep(600 * time.Millisecond)
+			began := time.Now()
+			if st.must(st.writeAll("f", "later")); time.Since(began) > time.Second {
+				t.Fatalf("write %d took %v", i, time.Since(began))
+			}
+		}
+		st.expectAll("later")
+	})
+}
+
 func TestInALargeClusterAWideWriteSoonLearnsWhyItIsRefused(t *testing.T) {
 	onLargeStage(t, func(st *largeStage) {
 		began := time.Now()

@@ -134,11 +134,13 @@ func (r *Relay) askMembers() (hopeful []chan struct{}) {
 	return hopeful
 }
 
+// ask takes no reading from a member that is so slow that shares would run out on their way to it.
 func (r *Relay) ask(m *member) {
 	ctx, cancel := context.WithTimeout(r.ctx, askTimeout)
 	defer cancel()
 	var reading late.ClockSample
-	if receipt, err := Deliver.Call(ctx, r.Pool, m.addr, &wire.SharedWrite{}); err == nil {
+	began := time.Now()
+	if receipt, err := Deliver.Call(ctx, r.Pool, m.addr, &wire.SharedWrite{}); err == nil && time.Since(began) < late.RelayWindow {
 		reading = receipt.Reading
 	}
 	r.mu.Lock()
