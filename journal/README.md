@@ -219,6 +219,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [097](097-the-fleet-on-separate-machines.md) The workload on separate machines
 - [782](782-record-of-what-ending-the-losses-cost.md) What ending the losses cost
 - [912](912-record-of-speed-with-relays-and-journals.md) Speed with relays and journals
+- [992](992-record-of-speed-beside-clickhouse-and-pebble.md) Speed beside ClickHouse and Pebble
 - [942](942-record-of-a-thousand-nodes-with-relays.md) A thousand nodes with relays and journals: 2 million readings a second on 42 cores
 - [943](943-two-thousand-writers-and-one-slow-machine.md) Two thousand writers and one slow machine
 - [944](944-a-cold-start-of-a-thousand-nodes.md) A cold start of a thousand nodes
