@@ -30,3 +30,7 @@ None yet. All of these are only reasoned.
 ## Cost
 
 Up to 2 s of the life of a cell that has a server's timestamp.
+
+## Since then
+
+[993](993-only-vouched-timestamps-expire.md) ended it. The test is now `sim.TestNoPauseIsTooShortToKeepItsCells`.

@@ -20,3 +20,7 @@ None yet. A storage node that no leader has read lately could sync the time of a
 ## Cost
 
 The option is off by default.
+
+## Since then
+
+[993](993-only-vouched-timestamps-expire.md) ended it. The test is now `sim.TestTrustInNTPKeepsAWriteThatLeftNoTrace`.

@@ -62,20 +62,11 @@ func (s *server) refreshWatermark(ctx context.Context) {
 }
 
 // keepWatermarkMoving fetches the watermark if its watch lags, and advances it by elapsed time while no master does,
-// so that cells go on expiring. It does that in etcd, so whoever serves a tablet next brings no cell back.
+// so that cells go on expiring, up to the last leader's clock.Record.Heard. It does that in etcd, so whoever serves a tablet next brings no cell back.
 func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 	var mine kv.Revision // Of the last publication that this server made or had to fetch.
 	var yielding time.Time
-	var roll rollCall
 	var copier files.TimeCopier
-	heard := func(call context.Context, old, next clock.Record) int64 {
-		next.Heard = max(next.Heard, roll.heard(ctx, s, next))
-		left, _, err := s.Registry.Time(call)
-		if err != nil {
-			return old.Heard
-		}
-		return copier.Copy(s.files, old, next, left)
-	}
 	standBy := watermarkStale/3 + rand.N(watermarkStandBy)
 	for ctx.Err() == nil {
 		newest, timeout := s.newestWatermark(), watermarkStale+standBy
@@ -92,7 +83,7 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 			continue
 		}
 		call, cancel := context.WithTimeout(ctx, watermarkStandBy)
-		mine = s.advanceWatermark(call, in, &yielding, heard)
+		mine = s.advanceWatermark(call, in, &yielding, &copier)
 		cancel()
 		if mine == 0 {
 			_ = backoff.Sleep(ctx, timeout/3)
@@ -100,11 +91,8 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 	}
 }
 
-// hearing returns the Heard with which a record may replace old.
-type hearing func(ctx context.Context, old, next clock.Record) int64
-
 // advanceWatermark returns the revision of a publication that is no longer late, or zero if it has made or found none that is new.
-func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding *time.Time, heard hearing) kv.Revision {
+func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding *time.Time, copier *files.TimeCopier) kv.Revision {
 	old, err := s.Registry.Watermark(ctx)
 	known := s.newestWatermark().Revision
 	// Its revision tells the storage nodes whether the records have gone back. So it is left alone if they have.
@@ -131,7 +119,9 @@ func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding
 
 	next := old.Record
 	next.Run += late.Microseconds()
-	next.Heard = heard(ctx, old.Record, next)
+	if left, _, err := s.Registry.Time(ctx); err == nil {
+		copier.Copy(s.files, old.Record, next, left)
+	}
 	made, _ := s.Registry.AdvanceWatermark(ctx, old, next)
 	s.learn(registry.Watermark{Record: next, Revision: made})
 	return made

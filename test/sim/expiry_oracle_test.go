@@ -43,12 +43,18 @@ type delay struct {
 	settled moment
 }
 
+// interval is a span of true time.
+type interval struct{ from, to time.Duration }
+
 // oracle knows the true time and the running time, and judges every read by them.
 type oracle struct {
 	*versions
 	r     *rand.Rand
 	table *tern.Table
 	tally *tally
+	ages  map[string]time.Duration
+	// If exact, the clocks stay right. Each probe is read just before it is due, and may not be early at all.
+	exact, trustsNTP bool
 
 	began        time.Time
 	skipped, off time.Duration // True time that the simulation's clock has missed, and true time in which no machine ran.
@@ -58,23 +64,26 @@ type oracle struct {
 	forwardBy    time.Duration // The running time until which failovers may put off a move forward. It excuses no expiry.
 	setForward   bool          // The latest setting of the clocks may leave such a move to be made.
 	delays       []delay
+	leaderless   []interval
 	probes       map[string]*probe
 }
 
 // TestExpiryUnderRandomClocks checks every promise of docs/operating/time.md, while most clocks are set to anything,
 // machines reboot and pause, and tablets are rearranged.
 func TestExpiryUnderRandomClocks(t *testing.T) {
-	underOracle(t, budget()/16, func(o *oracle) []func() {
+	underOracle(t, budget()/16, anyCluster, func(o *oracle) []func() {
 		return []func(){o.setClocks, o.setClocks, o.reboot, o.reboot, o.pause, o.failOver, o.wrongClock, o.rearrange, o.rearrange}
 	})
 }
 
 // TestExpiryUnderRandomClocksAndUpsets adds changes of rules, backups, confirmations, and news of the time that does not arrive.
 func TestExpiryUnderRandomClocksAndUpsets(t *testing.T) {
-	underOracle(t, budget()/32, (*oracle).upsets)
+	underOracle(t, budget()/32, anyCluster, (*oracle).upsets)
 }
 
-func underOracle(t *testing.T, count int, events func(*oracle) []func()) {
+func anyCluster(r *rand.Rand) setting { return pick(r, []setting{calm(), calm(), onOneMachine()}) }
+
+func underOracle(t *testing.T, count int, cluster func(*rand.Rand) setting, events func(*oracle) []func()) {
 	first, given := someSeed()
 	count = max(count, 1)
 	if given && *runs == 0 {
@@ -86,10 +95,11 @@ func underOracle(t *testing.T, count int, events func(*oracle) []func()) {
 		seed := first + uint64(i)
 		inParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 2))
-			s := pick(r, []setting{calm(), calm(), onOneMachine()})
+			s := cluster(r)
 			s.seed = seed
 			simulate(t, s, func(tr *trial) {
 				o := &oracle{versions: tr.newVersions(), r: r, tally: &happened, began: time.Now(), probes: map[string]*probe{}}
+				o.ages, o.trustsNTP = maps.Clone(oracleAges), s.tablets.TrustNTP
 				o.run(events)
 			})
 		})
@@ -145,6 +155,9 @@ func (o *oracle) moveClocks(to time.Duration) {
 }
 
 func (o *oracle) someOffset() time.Duration {
+	if o.exact {
+		return 0
+	}
 	by := pick(o.r, []time.Duration{between(o.r, 3*time.Second, 20*time.Second), between(o.r, time.Minute, time.Hour), between(o.r, day, 60*day)})
 	return pick(o.r, []time.Duration{0, by, -by})
 }
@@ -209,7 +222,13 @@ func (o *oracle) pause() {
 	o.rightFrom.running = o.now().running + settling
 }
 
-// failOver may delay no expiry.
+// killMastersFor allows for a reading of the clocks and its publication before, and for an election.
+func (o *oracle) killMastersFor(d time.Duration) (restart func()) {
+	o.leaderless = append(o.leaderless, interval{o.now().truth - 2*time.Second, o.now().truth + d + 10*time.Second})
+	return (&stage{trial: o.trial}).killMasters()
+}
+
+// failOver may delay only the cells that are both written and due while no master leads.
 func (o *oracle) failOver() {
 	o.note("the masters restart", "")
 	leaderless := between(o.r, 0, 15*time.Second)
@@ -219,7 +238,7 @@ func (o *oracle) failOver() {
 	if o.now().running < o.rightFrom.running { // The time follows the clocks only under a leader.
 		o.rightFrom.running = max(o.rightFrom.running, o.now().running+25*time.Second)
 	}
-	restart := (&stage{trial: o.trial}).killMasters()
+	restart := o.killMastersFor(leaderless)
 	o.probeFor(leaderless)
 	restart()
 	o.probeFor(10 * time.Second)
@@ -252,8 +271,8 @@ func (o *oracle) rearrange() {
 }
 
 func (o *oracle) probeFor(d time.Duration) {
-	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(between(o.r, 200*time.Millisecond, 2*time.Second)) {
-		o.write(pick(o.r, slices.Sorted(maps.Keys(oracleAges))), o.r.IntN(3) == 0)
+	for end := time.Now().Add(d); time.Now().Before(end); o.watch(between(o.r, 200*time.Millisecond, 2*time.Second)) {
+		o.write(pick(o.r, slices.Sorted(maps.Keys(o.ages))), o.r.IntN(3) == 0)
 		o.read()
 	}
 }
@@ -296,19 +315,16 @@ func (o *oracle) read() {
 	o.must(err)
 	ended := o.now()
 	for key, p := range o.probes {
-		age := oracleAges[p.family]
+		age := o.ages[p.family]
 		p.excused = p.excused || p.byClient && o.aheadSince != nil && ended.running-o.aheadSince.running >= age-earlySlack
-		late, lived := o.lateness(p), ended.running-p.began.running
-		if p.underFast {
-			lived = ended.truth - p.began.truth
-		}
+		late, lived := o.lateness(p), o.lived(p, ended)
 		switch value, present := found[key]; {
 		case present && (p.gone || value != p.value):
 			o.must(fmt.Errorf("row %s has come back as %q: %+v", key, value, p))
 		case present && began.truth-p.ended.truth > age+late+lateSlack:
 			o.must(fmt.Errorf("row %s is %v old, and may be %v late: %+v", key, began.truth-p.ended.truth, late, p))
 		case present || p.gone:
-		case lived < age-earlySlack && !p.excused:
+		case lived < age-earlySlack && !p.excused, lived < age && o.exact:
 			o.must(fmt.Errorf("row %s has gone after %v: %+v", key, lived, p))
 		default:
 			p.gone = true
@@ -320,9 +336,21 @@ func (o *oracle) read() {
 	}
 }
 
+func (o *oracle) lived(p *probe, at moment) time.Duration {
+	if p.underFast || o.trustsNTP {
+		return at.truth - p.began.truth
+	}
+	return at.running - p.began.running
+}
+
 // lateness returns the outages and clock errors within a probe's life.
 func (o *oracle) lateness(p *probe) time.Duration {
 	late := p.offset.Abs()
+	for _, gap := range o.leaderless { // Nobody vouches for a timestamp meanwhile.
+		if p.ended.truth > gap.from && p.began.truth < gap.to {
+			late += max(gap.to-p.ended.truth-o.ages[p.family], 0)
+		}
+	}
 	for _, d := range o.delays {
 		if d.settled.running > p.began.running {
 			late += d.by

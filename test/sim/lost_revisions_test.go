@@ -148,10 +148,11 @@ func TestNoCellReturnsThoughTheLostRevisionsSpanItsAgeLimit(t *testing.T) {
 // B175. The lost records are those that a server published, and the storage nodes reboot too, which shuts out the old client.
 func TestNoCellReturnsThatExpiredInLostRevisionsWithNoLeader(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
-		table, st := v.createAging(tern.Rule{MaxAge: 2500 * time.Millisecond}), &stage{trial: v.trial}
+		const backdate = 10 * time.Second // The last leader has vouched for that timestamp.
+		table, st := v.createAging(tern.Rule{MaxAge: backdate + 2500*time.Millisecond}), &stage{trial: v.trial}
 		v.putAmongLastingCells(table, "b")
 		time.Sleep(3 * time.Second)
-		v.awaitPut(table, "a")
+		v.must(table.Apply(v.within(serviceLimit), []byte("a"), tern.Put("f", nil, tern.At(time.Now().Add(-backdate)), []byte("v"))))
 		restart := st.killMasters()
 		heal := st.sever(hostsOf(v.stores...), []*world.Host{v.Etcd})
 		time.Sleep(100 * time.Millisecond)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -274,7 +273,7 @@ func TestTheDeathOfAServersMachineDelaysNoExpiry(t *testing.T) {
 	}
 }
 
-// The limit for pauses: a server's time counts as right within clock.MaxOffset.
+// A cell that is stamped after a short pause is neither early nor late by more than that.
 func TestAPauseWithinTheClocksToleranceCostsACellNoMoreThanItsLength(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		const pause = time.Second
@@ -445,9 +444,9 @@ func TestAStaleFirstRecordOfALeaderShowsNoOverdueCell(t *testing.T) {
 	})
 }
 
-// The limit for pauses. The server is paused, stamps a write, and loses power before it is heard again.
+// The server is paused, stamps a write, and loses power before it is heard again.
 // To every other node, that is a write which was stamped in time and was slow on its way.
-func TestAPauseThatNobodyHeardOfCostsACellNoMoreThanItsLength(t *testing.T) {
+func TestAPauseThatNobodyHeardOfShortensNoCellsLife(t *testing.T) {
 	for _, pause := range []time.Duration{300 * time.Millisecond, time.Second} {
 		t.Run(pause.String(), func(t *testing.T) {
 			onClocks(t, calm(), func(v *versions) {
@@ -463,20 +462,44 @@ func TestAPauseThatNobodyHeardOfCostsACellNoMoreThanItsLength(t *testing.T) {
 				boot := toEach(v.servers, switchOff)
 				skew(pause, v.servers...)
 				boot()
-				time.Sleep(time.Until(written.Add(time.Minute - pause - 100*time.Millisecond)))
+				time.Sleep(time.Until(written.Add(time.Minute - 50*time.Millisecond)))
 				v.requireValues(table, "a", "v")
-				time.Sleep(pause + time.Second)
+				time.Sleep(950 * time.Millisecond)
 				v.requireValues(table, "a")
 			})
 		})
 	}
 }
 
-// B188. A server is paused, stamps a cell, and lives on. So the pause could be known before the cell is due.
-func TestBugAShortPauseShortensACellsLifeThoughItsServerLives(t *testing.T) {
-	if testkit.KnownBug(t, 188) {
-		return
+// The servers sleep while the masters are off. The next leader reads no clock at first, so a witness proves the day only while timestamps wait.
+func TestALateWitnessShortensNoLifeOfAPausedServersCell(t *testing.T) {
+	for name, die := range map[string]bool{"they live": false, "they die": true} {
+		t.Run(name, func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				table := v.createAging(tern.Rule{MaxAge: time.Hour})
+				v.awaitPut(table, "before")
+				time.Sleep(3 * time.Second)
+				masters := toEach(v.masters, switchOff)
+				time.Sleep(10 * time.Second)
+				for _, n := range slices.Concat(v.masters, v.stores) {
+					n.SkewClock(day)
+					n.SkewUptime(day)
+				}
+				v.awaitPut(table, "a")
+				if skew(day, v.servers...); die {
+					toEach(v.servers, switchOff)()
+				}
+				time.AfterFunc(5*time.Second, (&stage{trial: v.trial}).always(world.Lose, step(nil, "clock.read", nil)))
+				masters()
+				time.Sleep(40 * time.Second)
+				v.requireValues(table, "a", "v")
+			})
+		})
 	}
+}
+
+// B188. A server is paused, stamps a cell, and lives on. So the pause could be known before the cell is due.
+func TestNoPauseIsTooShortToKeepItsCells(t *testing.T) {
 	for name, c := range map[string]struct {
 		pause, age time.Duration
 		leaderless bool
@@ -513,10 +536,7 @@ func TestBugAShortPauseShortensACellsLifeThoughItsServerLives(t *testing.T) {
 }
 
 // B189. Only the servers sleep while the masters are off. The storage nodes run on, and take the write a day after its timestamp.
-func TestBugTrustInNTPExcusesAWriteThatRunningStorageNodesTook(t *testing.T) {
-	if testkit.KnownBug(t, 189) {
-		return
-	}
+func TestTrustInNTPKeepsAWriteThatLeftNoTrace(t *testing.T) {
 	s := calm()
 	s.tablets.TrustNTP = true
 	onClocks(t, s, func(v *versions) {

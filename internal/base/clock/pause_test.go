@@ -69,8 +69,58 @@ func TestAFollowerTellsOfAPauseUntilTheRecordCoversIt(t *testing.T) {
 	})
 }
 
+func TestAPauseThatShowsInSmallPartsIsFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := polled(OrProcess(nil))
+		pollAhead(f, 150*time.Millisecond)
+		if l := pollAhead(f, 300*time.Millisecond); l == nil || l.By+Margin.Microseconds() < 300_000 {
+			t.Errorf("a pause of 0.3 s shows as %+v", l)
+		}
+	})
+}
+
+// The limit for pauses. One of a second, after which polls take 0.6 s, gives the samples of one of 0.4 s, after which the answers do.
+func TestAPauseIsMeasuredShortByTheDelayOfThePolls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pause, delay = time.Second, 600 * time.Millisecond
+		f := polled(OrProcess(nil))
+		for range 10 {
+			sample := Sample{Run: time.Now().Add(pause).UnixMicro(), After: f.Elapsed()}
+			time.Sleep(delay)
+			f.Observe(sample)
+		}
+		if l := f.Standing().Lapse; l == nil || l.By != (pause-delay).Microseconds() {
+			t.Errorf("the pause shows as %+v", l)
+		}
+	})
+}
+
+func TestARecordThatEndsAPauseVouchesForNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, now := polled(OrProcess(nil)), time.Now()
+		f.Learn(Record{Run: now.Add(time.Second).UnixMicro()}, 2)
+		testkit.Equal(t, "before the poll", f.Standing().Vouched(), now.UnixMicro())
+		if l := pollAhead(f, time.Second); l == nil || f.Standing().Pushed != 0 {
+			t.Errorf("after the poll the standing is %+v", f.Standing())
+		}
+	})
+}
+
+func TestTimestampsAfterAStaleWordOfANewLeaderAreALapse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, term := polled(OrProcess(nil)), time.Now().UnixMicro()
+		time.Sleep(13 * time.Second)
+		f.Learn(Record{Run: term, Term: term}, 2)
+		stamp := f.Now().Micros
+		f.Observe(Sample{Run: time.Now().UnixMicro(), Term: term})
+		if l := f.Standing().Lapse; l == nil || l.From > stamp || stamp+l.By != time.Now().UnixMicro() {
+			t.Errorf("the timestamp %d, at %d, shows as %+v", stamp, time.Now().UnixMicro(), l)
+		}
+	})
+}
+
 func TestAPauseDelaysOnlyItsOwnCellsAndRevivesNone(t *testing.T) {
-	pause := Step{Kind: Pause, Since: 100e6, Run: 105e6, By: 1.5e6}
+	pause := Step{Kind: Pause, Since: 100e6, Run: 105e6, Heard: 104.9e6, By: 1.5e6}
 	for _, age := range []time.Duration{time.Second, 3 * time.Second, time.Minute} {
 		var last int64
 		for run := int64(90e6); run < 200e6; run += 1e5 {
@@ -78,7 +128,7 @@ func TestAPauseDelaysOnlyItsOwnCellsAndRevivesNone(t *testing.T) {
 			if run >= pause.Run {
 				r.Steps = []Step{pause}
 			}
-			cutoff, due := r.Cutoff(age), run-age.Microseconds()
+			cutoff, due := r.Cutoff(age), run-(age+Margin).Microseconds()
 			within := due > pause.Since && due <= pause.Run
 			if cutoff < last || cutoff < due-pause.By || !within && cutoff != due || within && age == time.Minute && cutoff > max(pause.Since, due-pause.By) {
 				t.Fatalf("at %d the cutoff for %v goes from %d to %d", run, age, last, cutoff)

@@ -1,13 +1,18 @@
 package clock
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 )
 
-// MaxSilence is how long a server may be out of touch before even the shortest age limits wait for it. It outlasts a failover.
-const MaxSilence = 30 * time.Second
+const (
+	// Margin is how long every cell outlives its age limit. It covers a pause of up to MinPause, and a poll's time on its way.
+	Margin = 250 * time.Millisecond
+	// MaxSilence is how long a server may be out of touch before the shortest age limits wait for it in cluster version 3.
+	MaxSilence = 30 * time.Second
+)
 
 // Record is the cluster's time, as it is published in etcd. It is never modified.
 //
@@ -16,16 +21,19 @@ const MaxSilence = 30 * time.Second
 //
 // An age limit is counted on the run count: a cell has expired if it is too old even by the least offset
 // that was in use during the last age limit of running. So no step forward expires a cell. See Cutoff.
+//
+// A timestamp expires only once every server that could have chosen it has vouched for it to a leader. If one was behind then,
+// or has died and may have been, a step keeps the timestamp for that much longer.
 type Record struct {
 	// Run is the run count, in microseconds. It began as the time of day, and never goes back.
 	Run int64
-	// Heard is a run count at which every server that can still write was known to have the time. It never goes back.
+	// Heard is the run count up to which every server has vouched for its timestamps. Only a leader raises it, and it never goes back.
 	Heard int64
 	// Term is the run count at which the latest leader began.
 	Term int64
 	// WaitUntil is a run count before which servers choose no timestamp. After an outage, it gives the clocks time to be read.
 	WaitUntil int64 `cbor:",omitempty"`
-	// StrictFrom, unless it is zero, is the run count since which a short silence holds expiry too. Cluster version 3 lacks it.
+	// StrictFrom, unless it is zero, is the run count since which any silence holds expiry, and cells get the Margin. Cluster version 3 lacks it.
 	StrictFrom int64 `cbor:",omitempty"`
 	History
 }
@@ -48,7 +56,7 @@ const (
 	Known StepKind = "known"
 	// Silence says that some server may have been paused since the step's Heard, and have chosen timestamps as if no time had passed.
 	Silence StepKind = "silence"
-	// Pause says that some server's timestamps were behind by the step's By, at most from its Since until its Run. Cluster version 3 lacks it.
+	// Pause says that some server's timestamps were behind by the step's By, at most from its Since to its Until. Cluster version 3 lacks it.
 	Pause StepKind = "pause"
 	// Expire is a person's word that the time is right, and that every cell is as old as its timestamp says.
 	Expire StepKind = "expire"
@@ -61,7 +69,11 @@ type Step struct {
 	Run, Heard int64
 	Offset     int64 // From then on.
 	Since, By  int64 `json:",omitzero" cbor:",omitempty"` // Only of a Pause.
+	Until      int64 `json:",omitzero" cbor:",omitempty"` // Likewise. Zero stands for Run.
+	After      int64 `json:",omitzero" cbor:",omitempty"` // Likewise: the Run of the record before.
 }
+
+func (s Step) until() int64 { return cmp.Or(s.Until, s.Run) }
 
 // Leap says that the cells with timestamps from From to To are younger than they look, by at most By.
 type Leap struct {
@@ -89,6 +101,17 @@ func (h History) Last(kind StepKind) int64 {
 // Time returns the cluster time at the record's run count.
 func (r *Record) Time() int64 { return r.Run + r.Offset() }
 
+// Due returns the time by which cells expire if there is no lag.
+func (r *Record) Due() int64 { return r.lessMargin(r.Run) + r.Offset() }
+
+// lessMargin takes the Margin off a run count. The result stands still at StrictFrom, so no cell returns there.
+func (r *Record) lessMargin(run int64) int64 {
+	if r.StrictFrom == 0 {
+		return run
+	}
+	return max(run-Margin.Microseconds(), min(run, r.StrictFrom))
+}
+
 // Cutoff returns the timestamp before which cells with an age limit have expired.
 // From one record to the next it goes back only at a step that lowers the offset, or at Expire: see Highest.
 func (r *Record) Cutoff(age time.Duration) int64 {
@@ -100,14 +123,15 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 	}
 
 	// A silence counts as part of the age limit that it overlaps.
-	start := r.Run - age.Microseconds()
+	start := r.lessMargin(r.Run) - age.Microseconds()
 	from := min(start, r.heldAt(r.Heard, age))
 	for _, s := range steps {
 		if s.Kind == Silence && s.Run >= start {
 			from = min(from, r.heldAt(s.Heard, age))
 		}
-		if s.Kind == Pause && s.Run >= start { // What had expired before the step stays so.
-			from = min(from, max(start-s.By, s.Since, s.Run-age.Microseconds()))
+		if s.Kind == Pause && s.until() >= start {
+			expired := min(r.lessMargin(cmp.Or(s.After, s.Run))-age.Microseconds(), r.heldAt(s.Heard, age)) // Before the step, and so for good.
+			from = min(from, max(start-s.By, s.Since, expired))
 		}
 	}
 
@@ -133,14 +157,13 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 	return cutoff
 }
 
-// heldAt returns the run count at which expiry stops for a server that last had the time at heard: the earliest that it
-// could choose after a pause. A limit of up to MaxOffset waits only for a long silence, since no timestamp is more exact than that.
+// heldAt returns the run count at which expiry stops for a server that last had the time at heard. After a pause it chooses no earlier timestamp.
 func (r *Record) heldAt(heard int64, age time.Duration) int64 {
 	lenient := heard + max(MaxSilence-age, 0).Microseconds()
-	if r.StrictFrom == 0 || age <= MaxOffset {
+	if r.StrictFrom == 0 {
 		return lenient
 	}
-	return min(lenient, max(heard-MaxDelay.Microseconds(), r.StrictFrom))
+	return min(lenient, max(heard-step, r.StrictFrom)) // Timestamps are rounded down.
 }
 
 // Highest returns the highest Cutoff of any record since one that had so many steps.
@@ -157,7 +180,7 @@ func (r *Record) Highest(age time.Duration, steps int) int64 {
 
 // Lag returns how much longer than an age limit the cells that are now expiring have lived, by the cluster time.
 func (r *Record) Lag(age time.Duration) time.Duration {
-	return time.Duration(max(r.Time()-age.Microseconds()-r.Cutoff(age), 0)) * time.Microsecond
+	return time.Duration(max(r.Due()-age.Microseconds()-r.Cutoff(age), 0)) * time.Microsecond
 }
 
 // Horizon returns the time by which cells with some age limits expire. With none, that is the cluster time.

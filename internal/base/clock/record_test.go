@@ -37,17 +37,24 @@ func TestTheCutoffGoesByTheLeastOffsetOfTheLastAgeLimit(t *testing.T) {
 
 // Highest must be exact: too low revives cells when a tablet moves, and too high deletes them.
 func TestHighestIsTheHighestCutoffOfAnyHistory(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(600) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		age := time.Duration(1+random.IntN(90)) * time.Second
 		r := Record{Run: 1e6 * s, Heard: 1e6 * s, History: History{Leaps: []Leap{{From: 1e6*s - 50*s, To: 1e6*s - 40*s, By: 30 * s}}}}
+		kinds := []StepKind{Move, Move, Known, Known, Silence, Expire}
+		if seed >= 300 {
+			r.StrictFrom, kinds = r.Run, append(kinds, Pause, Pause)
+		}
 		highest := r.Cutoff(age)
 		for range 200 {
 			r.Run += 1 + random.Int64N(5*s)
 			highest = max(highest, r.Cutoff(age))
-			step := Step{Kind: []StepKind{Move, Move, Known, Known, Silence, Expire}[random.IntN(6)], Run: r.Run, Heard: r.Heard, Offset: r.Offset()}
+			step := Step{Kind: kinds[random.IntN(len(kinds))], Run: r.Run, Heard: r.Heard, Offset: r.Offset()}
 			if step.Kind == Move {
 				step.Offset += random.Int64N(200*s) - 100*s
+			} else if step.Kind == Pause {
+				step.Until, step.By = r.Run-random.Int64N(20*s), random.Int64N(20*s)
+				step.Since = step.Until - random.Int64N(20*s)
 			}
 			if random.IntN(8) == 0 {
 				r.Steps = append(r.Steps, step)
@@ -84,7 +91,7 @@ func TestBecomingStrictRevivesNoCell(t *testing.T) {
 		if r.StrictFrom = r.Run; r.Cutoff(age) != before {
 			t.Errorf("the cutoff for %v has moved from %d to %d", age, before, r.Cutoff(age))
 		}
-		if r.Run, r.Heard = 1100*second, 1080*second; age > MaxOffset && r.Cutoff(age) >= r.Heard {
+		if r.Run, r.Heard = 1100*second, 1080*second; r.Cutoff(age) >= r.Heard {
 			t.Errorf("the cutoff for %v has passed a silent server", age)
 		}
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// overdueAfter is how long after its expiry a cell may still be returned.
-	overdueAfter = time.Second
+	// overdueAfter is how long after its expiry a cell may still be returned, beyond clock.Margin. Servers advance the watermark sooner.
+	overdueAfter = 900 * time.Millisecond
 	// overdueRetry is about how often the watermark is published.
 	overdueRetry = 250 * time.Millisecond
 )

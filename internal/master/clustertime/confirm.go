@@ -43,7 +43,7 @@ func (s *Service) Confirm(ctx context.Context, request *wire.ConfirmTimeRequest)
 			utc(request.Micros), utc(median(v.heard, before)))
 	}
 
-	kept := overdue(&record, record.Run+offset, tables)
+	kept := overdue(&record, record.Due()-record.Offset()+offset, tables)
 	if request.DryRun {
 		return kept, nil
 	}

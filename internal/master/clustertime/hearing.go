@@ -1,10 +1,12 @@
 package clustertime
 
 // A server whose machine was paused wakes with its lease, and until it is polled or fenced it chooses timestamps as if
-// no time had passed. So expiry stops at the last moment at which each server is known to have had the time. This file
-// finds those moments, and decides which silences go into the record because they may have hidden a pause.
+// no time had passed. So expiry stops at the last timestamp for which each server has vouched. A server vouches by showing
+// a leader that it has the time, and by telling of any pause that it has found. One that has died was behind by at most
+// the time from its last word to its last write. Whatever clock.Margin does not cover goes into the record as a step.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -15,8 +17,12 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 )
 
-// machineWait is how long a fenced server may take to start again, and so to let its machine be read.
-const machineWait = 15 * second
+const (
+	// machineWait is how long a fenced server may take to start again, and so to let its machine be read.
+	machineWait = 15 * second
+	// covered is how far a server may have been behind with no step. Timestamps are rounded down to the millisecond.
+	covered = int64((clock.Margin - time.Millisecond) / time.Microsecond)
+)
 
 // pace is how a server reckons the run count: by adding lead to the uptime of a boot.
 // So any node on its machine can show that it was not paused, even once it has died.
@@ -28,10 +34,10 @@ type pace struct {
 }
 
 // hear notes which servers have the time, and settles the silences of those that are gone.
-func (j *judge) hear(round round, first, trustNTP bool) {
+func (j *judge) hear(round round, first, waited bool) {
 	newcomer := j.weighed
 	if first {
-		newcomer = j.published.Heard
+		newcomer = j.inherited
 	}
 	for _, id := range round.unfenced {
 		if _, known := j.heard[id]; !known {
@@ -44,24 +50,56 @@ func (j *judge) hear(round round, first, trustNTP bool) {
 	for _, id := range round.unfenced {
 		delete(gone, id)
 	}
-	if j.strangerWrote(round.readings, newcomer) {
-		j.silenceAt = j.run
-	}
-	if trustNTP && j.Gap && j.Synced { // The outage may yet count as running, and so as a part of their silences.
+	j.allowForPause(newcomer, j.lastWriteOfStrangers(round.readings))
+	if j.Gap && (first || waited) { // The outage may yet count as running, and so as a part of their silences.
 		return
 	}
-	for id := range gone {
-		if j.mayHaveWrittenUnheard(round, id) {
-			if j.awaitsMachine(round.readings, id) {
-				continue
-			}
-			j.silenceAt = j.run
+	for id, heard := range gone {
+		wrote := j.lastWrite(round, id)
+		if wrote > heard+covered && j.awaitsMachine(round.readings, id) {
+			continue
 		}
+		j.allowForPause(heard, wrote)
 		delete(j.heard, id)
 		delete(j.slips, id)
-		delete(j.ended, id)
 		delete(j.paces, id)
 	}
+}
+
+// allowForPause is for a server that vouched up to one run count, and may have been paused from then until it wrote at another.
+func (j *judge) allowForPause(heard, wrote int64) {
+	if !j.strict && wrote > heard+maxOffset {
+		j.silenceAt = j.run
+	} else if wrote > heard+covered {
+		j.noteLapse(clock.Lapse{From: heard - covered, To: wrote, By: wrote - heard - covered})
+	}
+}
+
+func (j *judge) noteLapse(l clock.Lapse) {
+	if l.From < j.began && !j.published.Covers(l) {
+		l.From = min(l.From, j.inherited)
+	}
+	if j.strict && l.To <= j.run && !slices.Contains(j.lapses, l) {
+		j.lapses = append(j.lapses, l)
+	}
+}
+
+// tolerance is how far a server may be behind and still vouch. A slow poll sets one of cluster version 3 back.
+func (j *judge) tolerance() int64 {
+	if j.strict {
+		return clock.MinPause.Microseconds()
+	}
+	return maxOffset
+}
+
+// vouch takes a server's run count from between two of the leader's, unless it is too far from them.
+// If it is ahead, the leader may have been paused, together with a server that agrees with it.
+func (j *judge) vouch(id ids.Incarnation, its, asked, answered int64) bool {
+	if its < asked-j.tolerance() || j.strict && its > answered+j.tolerance() {
+		return false
+	}
+	j.heard[id] = max(j.heard[id], min(its, asked))
+	return true
 }
 
 // awaitsMachine reports whether the machine of a server that is gone may yet answer, and show that it was not paused.
@@ -81,14 +119,6 @@ func (j *judge) awaitsMachine(readings []reading, id ids.Incarnation) bool {
 // hearServers takes each server's own word, or else its machine's.
 func (j *judge) hearServers(readings []reading) {
 	lastMove := j.published.Last(clock.Move)
-	had := func(id ids.Incarnation, r reading, run int64) bool {
-		if run < j.runWhenAsked(r)-maxOffset {
-			return false
-		}
-		delete(j.ended, id)
-		j.heard[id] = max(j.heard[id], min(run, j.runWhenAsked(r)))
-		return true
-	}
 	machines := map[string]reading{}
 	for _, r := range readings {
 		if !r.heard {
@@ -99,8 +129,8 @@ func (j *judge) hearServers(readings []reading) {
 			continue
 		}
 		j.noteSlip(r.incarnation, r.Server)
-		if r.Server.Published >= lastMove && had(r.incarnation, r, r.Server.Run) {
-			j.paces[r.incarnation] = pace{boot: r.boot(), lead: r.Server.Run - r.Uptime.Elapsed.Microseconds()}
+		if r.Server.Published >= lastMove && j.vouch(r.incarnation, r.Server.Vouched(), j.runWhenAsked(r), j.runWhenAnswered(r)) {
+			j.paces[r.incarnation] = pace{boot: r.boot(), lead: r.Server.Vouched() - r.Uptime.Elapsed.Microseconds()}
 		}
 	}
 	if lastMove > j.published.Last(clock.Known) { // Only a server can say that it has heard of a move.
@@ -108,29 +138,27 @@ func (j *judge) hearServers(readings []reading) {
 	}
 	for id := range j.heard {
 		if r, runs := machines[j.paces[id].boot]; runs {
-			had(id, r, j.paces[id].lead+r.Uptime.Elapsed.Microseconds())
+			j.vouch(id, j.paces[id].lead+r.Uptime.Elapsed.Microseconds(), j.runWhenAsked(r), j.runWhenAnswered(r))
 		}
 	}
 }
 
 func (j *judge) noteSlip(id ids.Incarnation, its clock.Standing) {
-	if its.Slipped > max(j.slips[id], j.published.Heard) {
+	if !j.strict && its.Slipped > max(j.slips[id], j.published.Heard) {
 		j.slips[id], j.silenceAt = its.Slipped, j.run
 	}
-	if l := its.Lapse; l != nil && j.strict && l.To <= j.run && !slices.Contains(j.lapses, *l) {
-		j.lapses = append(j.lapses, *l)
+	if its.Lapse != nil {
+		j.noteLapse(*its.Lapse)
 	}
 }
 
 // hearPoll takes a server's word between two readings of its clocks, unless the time itself is in doubt or about to move.
 func (j *judge) hearPoll(id ids.Incarnation, its clock.Standing) {
-	heard, awaited := j.heard[id]
-	if !awaited || j.Gap || j.offset != j.published.Offset() {
+	if _, awaited := j.heard[id]; !awaited || j.Gap || j.offset != j.published.Offset() {
 		return
 	}
-	if j.noteSlip(id, its); its.Published >= j.published.Last(clock.Move) && its.Run >= j.run-maxOffset {
-		delete(j.ended, id)
-		j.heard[id] = max(heard, min(its.Run, j.run))
+	if j.noteSlip(id, its); its.Published >= j.published.Last(clock.Move) {
+		j.vouch(id, its.Vouched(), j.run, j.run)
 	}
 }
 
@@ -138,69 +166,52 @@ func (j *judge) runWhenAsked(r reading) int64 { return j.run - (j.uptime - r.ask
 
 func (j *judge) runWhenAnswered(r reading) int64 { return j.run - (j.uptime - r.answered) }
 
-// strangerWrote reports whether a server that has come and gone since a run count, and so was never heard, wrote well after that.
-func (j *judge) strangerWrote(readings []reading, since int64) bool {
+// lastWriteOfStrangers returns the run count of the last record of any server that has come and gone with no word to this leader.
+func (j *judge) lastWriteOfStrangers(readings []reading) (last int64) {
 	for _, r := range readings {
 		for id, ago := range r.Arrivals.Ago {
-			if _, known := j.heard[id]; !known && j.runWhenAnswered(r)-ago.Microseconds() > since+maxOffset {
-				return true
+			if _, known := j.heard[id]; !known {
+				last = max(last, j.runWhenAnswered(r)-ago.Microseconds())
 			}
 		}
 	}
-	return false
+	return last
 }
 
-// mayHaveWrittenUnheard reports whether a server that is gone may have logged a record well after it was last heard.
+// lastWrite returns the latest run count at which a server that is gone may have logged a record.
 // An acknowledged record is on two nodes of a volume, so it takes two that are silent or have restarted to hide one.
-func (j *judge) mayHaveWrittenUnheard(round round, id ids.Incarnation) bool {
-	heard := j.heard[id]
-	if j.run <= heard+maxOffset {
-		return false
-	}
-	if j.ended[id] { // Every storage node has started since the outage, and takes records only for a segment that has begun since.
-		return slices.Contains(round.rolled, id) ||
-			slices.ContainsFunc(round.readings, func(r reading) bool { _, wrote := r.Arrivals.Ago[id]; return wrote })
-	}
+func (j *judge) lastWrite(round round, id ids.Incarnation) (last int64) {
 	// The run count stands still in an outage, so a node that started during one knows of less than its span suggests.
-	if outage := j.Gap || j.offset != j.published.Offset() || j.published.Last(clock.Move) > heard; outage && j.began > heard+maxOffset {
-		return true
+	if j.Gap || j.offset != j.published.Offset() || j.published.Last(clock.Move) > j.heard[id] {
+		last = j.began
 	}
-	knows := map[string]bool{}
+	noneAfter := map[string]int64{}
 	for _, r := range round.readings {
-		before := func(ago time.Duration) bool { return j.runWhenAnswered(r)-ago.Microseconds() <= heard+maxOffset }
-		ago, wrote := r.Arrivals.Ago[id]
-		if wrote && !before(ago) {
-			return true
-		}
-		if wrote || r.Arrivals.Span > 0 && before(r.Arrivals.Span) {
-			knows[r.node] = true
+		if ago, wrote := r.Arrivals.Ago[id]; wrote {
+			noneAfter[r.node] = j.runWhenAnswered(r) - ago.Microseconds()
+			last = max(last, noneAfter[r.node])
+		} else if r.Arrivals.Span > 0 {
+			noneAfter[r.node] = j.runWhenAnswered(r) - r.Arrivals.Span.Microseconds()
 		}
 	}
-	return slices.ContainsFunc(round.volumes, func(nodes []string) bool {
-		return len(slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return knows[node] })) >= 2
-	})
+	for _, nodes := range round.volumes {
+		var highest int64
+		for _, node := range nodes {
+			bound := cmp.Or(noneAfter[node], j.run)
+			last, highest = max(last, min(bound, highest)), max(bound, highest)
+		}
+	}
+	return min(last, j.run)
 }
 
 // silent lists the servers whose silence the next leader must settle, even if this one has fenced them by then.
+// In a large cluster most have been silent for a moment, so those are listed only around a fence.
 func (j *judge) silent() (servers []ids.Incarnation) {
 	for id, heard := range j.heard {
-		if j.run-heard > maxOffset {
+		if j.run-heard > maxOffset || heard < j.fencing {
 			servers = append(servers, id)
 		}
 	}
 	slices.Sort(servers)
 	return servers
-}
-
-// excuseServers follows an outage that has been counted. A server that has started since has chosen no timestamp.
-// Any other may have slept through it, or be about to end its wait for the time. So it must answer for itself, or be fenced.
-func (j *judge) excuseServers(readings []reading, first bool) {
-	for id := range j.heard {
-		i := slices.IndexFunc(readings, func(r reading) bool { return r.incarnation == id && r.Server.Run != 0 })
-		if i < 0 {
-			j.ended[id] = true
-		} else if first && !readings[i].Server.Polled {
-			j.heard[id] = j.run
-		}
-	}
 }

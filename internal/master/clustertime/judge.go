@@ -46,17 +46,20 @@ type judge struct {
 	run    int64 // The run count
 	uptime int64 // at this uptime of the leader's.
 	began  int64 // The run count when the term did.
+	// inherited is the run count up to which the servers had vouched to the last leader.
+	inherited int64
 
 	offset    int64 // What the next record is to have.
 	waitUntil int64 // Likewise.
 	ignored   int64 // How far they are from it, if that is too far to follow.
 	weighed   int64 // The run count at the last readings, or zero.
+	checked   int64 // That at which they began. This leader may have been paused since, together with a server.
 
 	// heard is clock.Record.Heard for each server that is not fenced, and slips its last clock.Standing.Slipped.
 	heard, slips map[ids.Incarnation]int64
 	paces        map[ids.Incarnation]pace
-	ended        map[ids.Incarnation]bool // Those that have not been heard since an outage which NTP has measured.
-	strict       bool                     // The cluster's version allows clock.Record.StrictFrom.
+	fencing      int64 // The run count at which a server was last about to be fenced.
+	strict       bool  // The cluster's version allows clock.Record.StrictFrom.
 	// The next record gets a step of these kinds, unless it has one at this run count or later.
 	silenceAt, expireAt int64
 	lapses              []clock.Lapse // It gets a clock.Pause for those that it does not cover.
@@ -64,10 +67,11 @@ type judge struct {
 
 // resume returns a judge that goes on from what was last published. The wall clock counts only in a new cluster.
 func resume(last clock.Record, t registry.Time, own reading) *judge {
-	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds(), ended: map[ids.Incarnation]bool{}}
+	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds(), strict: last.StrictFrom != 0}
 	j.heard, j.slips, j.paces = map[ids.Incarnation]int64{}, map[ids.Incarnation]int64{}, map[ids.Incarnation]pace{}
+	j.inherited = last.Heard
 	for _, id := range t.Silent {
-		j.heard[id] = last.Heard
+		j.heard[id] = j.inherited
 	}
 	for boot, servers := range t.Servers {
 		for _, id := range servers {
@@ -79,8 +83,8 @@ func resume(last clock.Record, t registry.Time, own reading) *judge {
 	j.offset = last.Offset() + t.OldLead
 	j.Synced = j.Synced && !j.Gap // Servers may have ended their wait with no leader, and chosen timestamps since the outage.
 	if last.Run == 0 {
-		j.run, j.published.Heard = own.Wall, own.Wall
-	} else if last.Run-last.Heard > maxSilence { // The last leader may have fenced the silent server, and not lived to record that.
+		j.run, j.published.Heard, j.inherited = own.Wall, own.Wall, own.Wall
+	} else if !j.strict && last.Run-last.Heard > maxSilence { // The last leader may have fenced the silent server, and not lived to record that.
 		j.silenceAt = last.Run + 1
 	}
 	return j
@@ -99,7 +103,6 @@ type round struct {
 	readings []reading
 	unfenced []ids.Incarnation // The servers that could write at some time during it.
 	volumes  [][]string        // The names of each volume's storage nodes.
-	rolled   []ids.Incarnation // The servers that have begun a log segment since the last leader's record. It is read only for judge.ended.
 }
 
 // weigh takes a round. trustNTP is the cluster's setting.
@@ -114,16 +117,14 @@ func (j *judge) weigh(round round, trustNTP bool) {
 	if first {
 		j.began, j.Gap = max(j.run, j.published.Term+1), j.Gap || !witnessed && j.published.Run != 0
 	}
-	j.hear(round, first, trustNTP)
+	j.hear(round, first, waited)
 
 	waited = j.Gap && (first || waited)
 	if j.waitUntil = 0; waited && !v.quorum {
 		j.waitUntil = max(j.began+votesWait, j.run+v.ntpLeft)
 	}
 	if v.agreed {
-		if j.follow(v, waited && trustNTP && j.Synced && v.synced) {
-			j.excuseServers(readings, first)
-		}
+		j.follow(v, waited && trustNTP && j.Synced && v.synced)
 	} else if v.quorum || !first {
 		j.Differs, j.ignored = 0, 0
 	}
@@ -133,10 +134,10 @@ func (j *judge) weigh(round round, trustNTP bool) {
 		j.Synced = false
 	}
 	j.recordWitnesses(readings)
-	j.weighed = j.run
+	j.weighed, j.checked = j.run, j.runWhenAsked(readings[0])
 }
 
-// dropWitnessesAheadOfServers is for a record in which the servers have vouched for one another. They may all have been
+// dropWitnessesAheadOfServers is for a record in which servers of cluster version 3 have vouched for one another. They may all have been
 // paused together, and have stamped cells since. So only their own machines can then prove that more time has passed.
 func (j *judge) dropWitnessesAheadOfServers(readings []reading) {
 	if j.Heard == 0 || j.Heard >= j.published.Heard {
@@ -163,7 +164,7 @@ func (j *judge) catchUp(readings []reading, v votes, first, waited bool) (witnes
 			run = max(run, r.Server.Run+j.uptime-r.answered)
 		}
 	}
-	if gain := min(run-j.run, v.latest-j.now()); gain > maxOffset/2 || first && gain > 0 {
+	if gain := min(run-j.run, v.latest-j.now()); gain > maxOffset/2 || (first || waited) && gain > 0 {
 		j.run += gain
 		switch {
 		case first:
@@ -173,11 +174,18 @@ func (j *judge) catchUp(readings []reading, v votes, first, waited bool) (witnes
 					delete(j.paces, r.incarnation)
 				}
 			}
+		case j.strict:
+			j.allowForOwnPause(gain)
 		default:
 			j.silenceAt = j.run
 		}
 	}
 	return slices.ContainsFunc(readings, func(r reading) bool { return j.witnessedBy(r) != 0 })
+}
+
+// allowForOwnPause follows a gain of the run count. Servers that were paused with this leader have vouched by its count since the last readings.
+func (j *judge) allowForOwnPause(gain int64) {
+	j.noteLapse(clock.Lapse{From: j.checked - covered, To: j.run, By: gain})
 }
 
 // witnessedBy returns the run count by a node's uptime, or zero if its machine is no witness.
@@ -212,19 +220,19 @@ func (j *judge) recordWitnesses(readings []reading) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(j.heard)) { // A server that has died stays until it is fenced.
 		p := j.paces[id]
-		if lead, listed := next[p.boot]; listed && p.lead >= lead-maxOffset {
+		if lead, listed := next[p.boot]; listed && p.lead >= lead-j.tolerance() {
 			servers[p.boot] = append(servers[p.boot], id)
 		}
 	}
 	j.Witnesses, j.Servers = next, servers
 }
 
-// follow moves the time to that on which most clocks agree. If trusted, an outage counts as running, and it reports that one has.
-func (j *judge) follow(v votes, trusted bool) (counted bool) {
+// follow moves the time to that on which most clocks agree. If trusted, an outage counts as running.
+func (j *judge) follow(v votes, trusted bool) {
 	by := v.median - j.now()
 	if j.ignored = 0; !j.plausible(j.offset+by) && (j.Agreed || v.backers < 2) {
 		j.Differs, j.ignored = 0, by
-		return false
+		return
 	}
 	if j.Differs == 0 || abs(by-j.DiffersBy) > maxOffset {
 		j.Differs, j.DiffersBy = j.run, by
@@ -235,15 +243,15 @@ func (j *judge) follow(v votes, trusted bool) (counted bool) {
 			drift := (j.run - j.weighed) / driftDivisor
 			j.run += min(max(by, -drift), drift)
 		}
-	case trusted && by > 0:
-		j.run, j.Differs, counted = j.run+by, 0, true
+	case trusted && by > 0: // NTP tells how long it was, and not that no server woke and wrote in it.
+		j.run, j.Differs = j.run+by, 0
+		j.silenceAt = j.run
 	case j.Gap || by < -maxOffset || j.run-j.Differs >= agreeFor:
 		j.offset, j.Differs = j.offset+by, 0
 	default:
-		return false
+		return
 	}
 	j.Gap, j.Agreed = false, j.Agreed || v.backers >= 2
-	return counted
 }
 
 // plausible reports whether an offset is within longestMove of any that the cluster has had.
@@ -274,10 +282,16 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 	old = j.published
 	if gain := old.Run + 1 - j.run; gain > 0 { // That much of a move forward is explained after all.
 		j.run, j.offset = j.run+gain, max(j.offset-gain, min(j.offset, old.Offset()))
+		if old.Term == j.began && gain > j.tolerance() {
+			j.allowForOwnPause(gain)
+		}
 	}
 	next := clock.Record{Run: j.run, Heard: min(j.run, maxHeard), Term: j.began, WaitUntil: j.waitUntil, StrictFrom: old.StrictFrom, History: old.History}
 	if j.strict && next.StrictFrom == 0 {
 		next.StrictFrom = next.Run
+	}
+	if j.strict {
+		next.Heard = min(next.Heard, j.checked)
 	}
 	for _, heard := range j.heard {
 		next.Heard = min(next.Heard, heard)
@@ -297,9 +311,9 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 	if j.lapses = slices.DeleteFunc(j.lapses, old.Covers); len(j.lapses) > 0 {
 		add(clock.Pause, old.Offset())
 		pause := &next.Steps[len(next.Steps)-1]
-		pause.Since = next.Run
+		pause.Since, pause.After = next.Run, old.Run
 		for _, l := range j.lapses {
-			pause.Since, pause.By = min(pause.Since, l.From), max(pause.By, l.By)
+			pause.Since, pause.Until, pause.By = min(pause.Since, l.From), max(pause.Until, l.To), max(pause.By, l.By)
 		}
 	}
 	if moved := old.Last(clock.Move); j.offset != old.Offset() {

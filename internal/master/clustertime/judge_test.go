@@ -2,6 +2,7 @@ package clustertime
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -63,7 +64,7 @@ func (r *rig) pass(seconds int) {
 	for range seconds {
 		r.truth, r.uptime = r.truth+second, r.uptime+time.Second
 		r.advance(r.uptime)
-		r.weigh(round{append(r.readings(), r.stores()...), map[bool][]ids.Incarnation{false: {1}}[r.fenced], [][]string{{"0", "1", "2"}}, nil}, false)
+		r.weigh(round{append(r.readings(), r.stores()...), map[bool][]ids.Incarnation{false: {1}}[r.fenced], [][]string{{"0", "1", "2"}}}, false)
 		r.published = r.next(r.published, r.run+1)
 	}
 }
@@ -178,7 +179,7 @@ func TestASilenceIsRecordedOnlyIfAFencedServerMayHaveWrittenInIt(t *testing.T) {
 	}
 }
 
-// B176. Among 1,000 nodes, of which 600 are servers, a busy one's machine dies just before it is polled and its clocks are read again.
+// B176, in cluster version 3. Among 1,000 nodes, of which 600 are servers, a busy one's machine dies just before it is polled and its clocks are read again.
 func TestADeathBetweenTwoReadingsDelaysNoExpiry(t *testing.T) {
 	const unpolled = 1800 * time.Millisecond
 	const unread = 1000*readPerNode - unpolled
@@ -195,14 +196,79 @@ func TestADeathBetweenTwoReadingsDelaysNoExpiry(t *testing.T) {
 	}
 }
 
+// From cluster version 4 on, a dead server may have been paused from its last word until its last write.
+func TestADeathDelaysCellsByTheTimeFromTheLastWordToTheLastWrite(t *testing.T) {
+	const age = time.Minute
+	for _, unheard := range []time.Duration{0, 240 * time.Millisecond, 260 * time.Millisecond, 1800 * time.Millisecond, 10 * time.Second} {
+		r := newRig(3)
+		r.strict = true
+		r.pass(2)
+		stamp := r.run
+		r.truth, r.uptime = r.truth+unheard.Microseconds(), r.uptime+unheard
+		r.silent, r.wrote = true, r.uptime
+		r.pass(5)
+		r.fenced = true
+		r.pass(20)
+		kept := func(after time.Duration) bool {
+			later := r.published
+			later.Run, later.Heard = stamp+after.Microseconds(), stamp+after.Microseconds()
+			return later.Cutoff(age) <= stamp
+		}
+		if !kept(age+unheard) || kept(age+max(unheard, clock.Margin)+2*time.Millisecond) || unheard < clock.Margin && len(r.published.Steps) > 0 {
+			t.Errorf("after %v the record is %+v", unheard, r.published)
+		}
+	}
+}
+
+// The leader is paused with a server, which stamps a cell and vouches for it before the other machines' uptimes are read.
+func TestALeaderThatCatchesUpShortensNoLife(t *testing.T) {
+	const pause, age = 5 * time.Second, 4 * time.Second
+	r := newRig(3)
+	r.strict = true
+	r.pass(10)
+	stamp := r.run
+	r.truth, r.uptime = r.truth+second, r.uptime+time.Second
+	r.advance(r.uptime)
+	r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run})
+	if r.published = r.next(r.published, math.MaxInt64); r.published.Heard > stamp {
+		t.Errorf("whoever publishes the true count after %+v may expire the timestamp %d", r.published, stamp)
+	}
+	r.truth += pause.Microseconds()
+	r.Witnesses[r.readings()[1].boot()] += pause.Microseconds()
+	if r.pass(2); r.published.Time() < r.truth || r.published.Cutoff(age) > stamp {
+		t.Errorf("3 s after %d the record is %+v", stamp, r.published)
+	}
+}
+
+// The leader is paused with some server. Another has run on, and publishes its own count.
+func TestAServerThatIsAheadOfAPausedLeaderShortensNoLife(t *testing.T) {
+	const pause, age = 3 * second, 2 * time.Second
+	r := newRig(3)
+	r.strict = true
+	r.pass(10)
+	stamp := r.run
+	r.uptime += 500 * time.Millisecond
+	r.advance(r.uptime)
+	ahead := clock.Standing{Run: r.run + pause, Published: r.published.Run}
+	r.hearPoll(1, ahead)
+	record := r.next(r.published, math.MaxInt64)
+	record.Run = ahead.Run
+	for range 3 {
+		if record.Cutoff(age) > stamp {
+			t.Fatalf("0.5 s after %d the record is %+v", stamp, record)
+		}
+		record = r.next(record, math.MaxInt64)
+		r.hearPoll(1, ahead)
+	}
+}
+
 // Its clocks are never read, so only polls can hear the server. It then writes, dies, and the storage nodes forget that.
 func TestAnAnswerToAPollHidesNoPause(t *testing.T) {
 	for name, answer := range map[string]func(*rig){
 		"it is behind":       func(r *rig) { r.hearPoll(1, clock.Standing{Run: r.run - 3*second, Published: r.published.Run}) },
 		"it has caught up":   func(r *rig) { r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run, Slipped: r.run}) },
 		"an earlier version": func(r *rig) { r.hearPoll(1, clock.Standing{}) },
-		"it outlived an outage, and is paused later": func(r *rig) {
-			r.excuseServers(nil, false)
+		"it is paused later": func(r *rig) {
 			r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run})
 			r.pass(10)
 		},

@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"context"
 	"net"
-	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
@@ -105,17 +102,7 @@ func (r *Registry) AdvanceWatermark(ctx context.Context, old Watermark, next clo
 
 // PutTime publishes a record and what goes with it, if old is still the latest.
 func (t *Term) PutTime(ctx context.Context, old Watermark, next clock.Record, now Time) error {
-	stored := datedTime{Time: now}
-	if next.StrictFrom != 0 {
-		stored.After = old.Revision
-	}
-	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, append(putWatermark(old, next), put(keyspace.TimeKey, stored))...)
-}
-
-// datedTime is the value of keyspace.TimeKey. The key's own revision does not date it, since a dead leader's write may land late.
-type datedTime struct {
-	Time
-	After kv.Revision `json:",omitzero"` // One that the leader had read. Cluster version 3 lacks it.
+	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, append(putWatermark(old, next), put(keyspace.TimeKey, now))...)
 }
 
 // Time is what one leader leaves the next, beside the Watermark, so that it can tell how much time has passed.
@@ -130,9 +117,9 @@ type Time struct {
 	// Differs, unless it is zero, is the run count since which most clocks have been DiffersBy from the cluster time.
 	Differs   int64 `json:",omitzero"`
 	DiffersBy int64 `json:",omitzero"`
-	// Heard is that of the leader's last record. Servers may have advanced the record's since.
+	// Heard is that of the leader's last record. Servers of cluster version 3 may have advanced the record's since.
 	Heard int64 `json:",omitzero"`
-	// Silent lists the servers that had not been heard for some seconds.
+	// Silent lists the servers that had not been heard for some seconds, or since one was fenced.
 	Silent []ids.Incarnation `json:",omitzero"`
 	// Generation is that of the records' timeline.History. Cluster version 3 lacks it.
 	Generation *uint64 `json:",omitzero"`
@@ -164,27 +151,6 @@ func (r *Registry) Time(ctx context.Context) (_ Time, found bool, _ error) {
 		t.Witnesses = map[string]int64{old.At.Boot: old.Proven - old.At.Elapsed.Microseconds()}
 	}
 	return t, revision != 0, err
-}
-
-// TimeRevision returns a revision from just before a leader last published the time.
-func (r *Registry) TimeRevision(ctx context.Context) (kv.Revision, error) {
-	stored, revision, err := get[datedTime](ctx, r, keyspace.TimeKey)
-	if stored.After != 0 {
-		revision = min(revision, stored.After) // A restored value may be from an etcd with higher revisions.
-	}
-	return revision, err
-}
-
-// RolledSince returns the writers that have begun a log segment after a revision.
-func (r *Registry) RolledSince(ctx context.Context, revision kv.Revision) (writers []ids.Incarnation, _ error) {
-	heads, _, err := r.kv.List(ctx, keyspace.HeadsPrefix)
-	for _, e := range heads {
-		digits, _, _ := strings.Cut(strings.TrimPrefix(e.Key, keyspace.HeadsPrefix), "/")
-		if id, err := strconv.ParseUint(digits, 10, 64); err == nil && e.Revision > revision {
-			writers = append(writers, ids.Incarnation(id))
-		}
-	}
-	return slices.Compact(writers), err
 }
 
 // HostOf returns the host in a node's address. Nodes on one host share a clock.

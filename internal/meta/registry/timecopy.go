@@ -97,6 +97,5 @@ func (r *Registry) RegainTime(ctx context.Context, on Identity, votes []timeline
 	if err != nil || best.Record.Run == old.Run && best.Record.Heard == old.Heard {
 		return nil, err
 	}
-	after, err := r.TimeRevision(ctx) // This write is no leader's, so it must not move that.
-	return append(putWatermark(old, best.Record), put(keyspace.TimeKey, datedTime{best.Time, after})), err
+	return append(putWatermark(old, best.Record), put(keyspace.TimeKey, best.Time)), nil
 }

@@ -266,7 +266,7 @@ var mutants = []mutant{
 	},
 	{
 		"forget a server's silence", "internal/base/clock/record.go",
-		"s.Kind == Silence && s.Run >= start", "false",
+		"s.Kind == Pause && s.until() >= start", "false",
 		[]string{"TestAShortPauseOfAServerShortensNoCellsLife"},
 	},
 	{
