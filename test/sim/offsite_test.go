@@ -742,3 +742,32 @@ func TestPointsGoOnAfterAnAcceptedLossOfTheCatalogsLog(t *testing.T) {
 		s.restore(o.bucket, offsite.Choice{URL: url}).requireKeys(notes, "a, a2, c")
 	})
 }
+
+// The first answers of the round come after it has stopped waiting for them, as they do after a power cut.
+func TestARoundWithOneSlowAnswerEndsThoughTablesKeepBeingMade(t *testing.T) {
+	t.Parallel()
+	simulateSites(t, calm(), onRequest, func(s *sites) {
+		s.syncCopy()
+		s.recorded.writeAll(s.trial)
+		stop := s.inBackground(func(ctx context.Context) {
+			for i := 0; ctx.Err() == nil; i++ {
+				_ = s.admin.CreateTable(ctx, tern.Schema{Name: fmt.Sprint("made-", i), Families: []tern.Family{{Name: "f"}}})
+				time.Sleep(500 * time.Millisecond)
+			}
+		})
+		slow := s.within(12 * time.Second)
+		s.Intercept(func(step world.Step) world.Fate {
+			if step.What == "bucket.put" && strings.Contains(step.On, "/parts/") {
+				<-slow.Done()
+			}
+			return world.Proceed
+		})
+		began := time.Now()
+		point := s.syncCopy()
+		if took := time.Since(began); took > 40*time.Second {
+			t.Errorf("the point took %v", took)
+		}
+		stop()
+		s.requireNewest(point)
+	})
+}

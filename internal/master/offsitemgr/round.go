@@ -249,10 +249,7 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 		for _, server := range r.Servers.All() {
 			r.ask(ctx, &calls, server)
 		}
-		select {
-		case <-r.answered:
-		case <-time.After(slowServerWait):
-		}
+		r.awaitAnswers()
 		parts, failure := r.heard()
 		tables, err := r.Registry.TablesAt(ctx, registry.Ready) // After the parts, so that no row is ahead of its table.
 		if err != nil {
@@ -271,6 +268,24 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 			return nil, why
 		}
 	}
+}
+
+// awaitAnswers returns when no call is open, or after slowServerWait.
+// The signal alone does not show that, since it may be from calls that ended after the last wait.
+func (r *round) awaitAnswers() {
+	for overdue := time.After(slowServerWait); r.anyOpen(); {
+		select {
+		case <-r.answered:
+		case <-overdue:
+			return
+		}
+	}
+}
+
+func (r *round) anyOpen() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.open > 0
 }
 
 // ask calls a server, unless it has yet to answer the last call.
@@ -307,12 +322,14 @@ func (r *round) ask(ctx context.Context, calls *sync.WaitGroup, server *servermg
 	})
 }
 
-// heard returns all parts so far, and one server's failure.
+// heard returns all parts so far, and the failure of one server that still runs.
 func (r *round) heard() (parts []control.ShippedPart, failure error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(r.servers)) {
-		parts, failure = append(parts, r.servers[id].parts...), cmp.Or(r.servers[id].failure, failure)
+		if parts = append(parts, r.servers[id].parts...); r.Servers.Find(id) != nil {
+			failure = cmp.Or(r.servers[id].failure, failure)
+		}
 	}
 	return parts, failure
 }
