@@ -533,6 +533,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [690](690-b190-holes-in-the-copies-of-the-time.md) B190: three holes in the storage nodes' copies of the time
 - [691](691-b191-an-mqtt-share-at-a-broker-without-sessions.md) B191: an MQTT share skips messages at a broker that lacks the group's sessions
 - [692](692-b192-a-server-fenced-before-the-outage-is-counted.md) B192: trust in NTP excuses a paused server in two more orders of events
+- [693](693-b193-a-silent-relay-in-a-large-cluster.md) B193: a silent relay stalls a large cluster's writes for 2.5 s
 - [694](694-b194-a-round-stays-one-answer-behind.md) B194: an off-site round stays one answer behind its servers
 - [695](695-b195-a-relay-offers-an-owner-that-is-too-slow.md) B195: a relay offers an owner that is too slow for any share
 - [681](681-b181-commands-judge-expiry-by-their-own-clock.md) B181: commands judge expiry by their own clock

@@ -47,6 +47,7 @@ type via struct {
 	crowded  bool // The cluster is large.
 	scout    bool // It goes direct while others are held back.
 	lost     bool // The relay has failed the call.
+	replaced bool // Its deputy has found it silent, and is ready in its place.
 }
 
 // chooseRelays gives a relay and terms to the small parts of a wide write, as far as it can. It returns how many have one.
@@ -136,10 +137,8 @@ func (c *call) runRelayed() {
 	c.mu.Unlock()
 
 	client.directory.KeepUp(relay.Addr)
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	request := wire.SharedWrite{Table: r.message.Table, Cells: r.message.Cells, Entries: r.message.Entries, Shares: r.shares}
-	outcomes, err := wire.RelayWrite.Call(ctx, client.pool, relay.Addr, &request)
-	cancel()
+	outcomes, silent, err := client.callRelay(relay, &request, timeout)
 	failed := err != nil || len(*outcomes) != len(r.shares)
 	if failed {
 		outcomes = new(slices.Repeat(wire.ShareOutcomes{{Refused: err != nil && errs.KindOf(err).Refused()}}, len(r.shares)))
@@ -159,7 +158,7 @@ func (c *call) runRelayed() {
 		}
 		c.parts[i] = nil
 		outcome := (*outcomes)[i]
-		if p.via.lost = failed; outcome.Logged.Position == 0 {
+		if p.via.lost, p.via.replaced = failed, silent; outcome.Logged.Position == 0 {
 			client.relays.blame(p, outcome)
 		}
 		switch {
@@ -197,7 +196,7 @@ func (p *part) unreached(outcome wire.ShareOutcome) bool {
 func (c *Client) conclude(p *part, outcome wire.ShareOutcome) {
 	unheard := p.via.lost || p.unreached(outcome)
 	switch {
-	case outcome.Refused && p.keepsToRelays() && (unheard || time.Until(p.via.relaying.Ends) < wire.RelayTimeout):
+	case outcome.Refused && p.keepsToRelays() && !p.via.replaced && (unheard || time.Until(p.via.relaying.Ends) < wire.RelayTimeout):
 		p.finish(nil, errRelayLater) // Slowness may be all that refused it, and that uses up none of its relayAttempts.
 	case outcome.Refused && (unheard || outcome.AssignmentEpoch > p.via.validity.AssignmentEpoch):
 		p.finish(nil, errRelayAgain)

@@ -70,6 +70,8 @@ type relays struct {
 	listing  backgroundQuery
 	outdated bool    // The groups seem to have changed.
 	lacking  absence // Of the groups.
+
+	suspicions map[*locate.Server]*suspicion // By relay.
 }
 
 type group struct {

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,8 +20,9 @@ import (
 type largeStage struct {
 	*stage
 	writer *tern.Client
-	relays []*node // The group's candidates.
-	owners []*node // The others, but for the catalog's server.
+	host   *world.Host // The writer's.
+	relays []*node     // The group's candidates.
+	owners []*node     // The others, but for the catalog's server.
 }
 
 func onLargeStage(t *testing.T, scenario func(*largeStage)) {
@@ -40,15 +43,18 @@ func onLargeStage(t *testing.T, scenario func(*largeStage)) {
 		}
 		large.writer, err = st.connect(client.WithRelayWidth(ctx, 1))
 		st.must(err)
+		large.host = st.clients[len(st.clients)-1]
 		st.must(large.writeAll("f", "first"))
 		scenario(large)
 	})
 }
 
-func (st *largeStage) writeAll(family, value string) error {
+func (st *largeStage) writeAll(family, value string) error { return st.writeEach("", family, value) }
+
+func (st *largeStage) writeEach(suffix, family, value string) error {
 	var b tern.Batch
 	for i := range st.servers {
-		b.Add([]byte{byte('A' + i)}, tern.Put(family, nil, 1000, []byte(value)))
+		b.Add(append([]byte{byte('A' + i)}, suffix...), tern.Put(family, nil, 1000, []byte(value)))
 	}
 	return st.writer.Table(notes).Write(st.within(serviceLimit), &b)
 }
@@ -117,5 +123,81 @@ func TestInALargeClusterAWideWriteSoonLearnsWhyItIsRefused(t *testing.T) {
 			t.Errorf("once all its rows had moved, the write took %v", time.Since(began))
 		}
 		st.expectAll("moved")
+	})
+}
+
+// relieveRelay leaves the group's relay with no row of notes, and with the writer's next writes.
+func (st *largeStage) relieveRelay() *node {
+	st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("A"), st.owners[0].Name))
+	for range 3 {
+		st.must(st.writeAll("f", "first"))
+		time.Sleep(2 * time.Second)
+	}
+	return st.relays[0]
+}
+
+func TestInALargeClusterASilentRelayCostsLessThanASecond(t *testing.T) {
+	for name, fail := range map[string]func(*node) (mend func()){
+		"frozen":      func(n *node) func() { return n.Pause() },
+		"powered off": func(n *node) func() { return n.powerOff(nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onLargeStage(t, func(st *largeStage) {
+				defer fail(st.relieveRelay())()
+				defer st.Intercept(func(s world.Step) world.Fate {
+					if step(st.host, string(wire.AskOutcome), nil)(s) {
+						t.Errorf("the writer asked an owner itself: %v", s)
+					}
+					return world.Proceed
+				})()
+				calls := st.callsOf(func() {
+					var writes sync.WaitGroup
+					for i := range 20 {
+						writes.Go(func() {
+							began := time.Now()
+							if err := st.writeEach(fmt.Sprint(i), "f", "second"); err != nil || time.Since(began) >= time.Second {
+								t.Errorf("write %d took %v: %v", i, time.Since(began), err)
+							}
+						})
+						time.Sleep(70 * time.Millisecond)
+					}
+					writes.Wait()
+				})
+				if calls[string(wire.Write)] > 0 {
+					t.Errorf("the writer turned to the owners: %v", calls)
+				}
+				for i := range 20 {
+					st.expect(fmt.Sprint("B", i), "second")
+				}
+			})
+		})
+	}
+}
+
+func TestInALargeClusterWritersKeepARelayThatIsOnlyBusy(t *testing.T) {
+	onLargeStage(t, func(st *largeStage) {
+		defer st.slowMessages(st.relieveRelay(), 1500*time.Millisecond, string(wire.RelayWrite))()
+		calls := st.callsOf(func() { st.must(st.writeAll("f", "second")) })
+		if calls[string(wire.RelayWrite)] != 1 || calls[string(wire.RelayOutcomes)]+calls[string(wire.Write)] > 0 || calls[string(wire.RelayReadings)] > 4 {
+			t.Errorf("the write took %v", calls)
+		}
+		st.expectAll("second")
+	})
+}
+
+func TestInALargeClusterWritersKeepARelayWhoseMachineIsSlow(t *testing.T) {
+	onLargeStage(t, func(st *largeStage) {
+		slow := st.relieveRelay()
+		defer st.slowMessages(slow, 1500*time.Millisecond, string(wire.RelayWrite))()
+		defer st.Intercept(func(s world.Step) world.Fate {
+			if s.Begins && step(nil, string(relay.Deliver), slow.Host)(s) {
+				time.Sleep(400 * time.Millisecond)
+			}
+			return world.Proceed
+		})()
+		if calls := st.callsOf(func() { st.must(st.writeAll("f", "second")) }); calls[string(wire.RelayOutcomes)]+calls[string(wire.Write)] > 0 {
+			t.Errorf("the write took %v", calls)
+		}
+		st.expectAll("second")
 	})
 }

@@ -1,0 +1,115 @@
+package client
+
+// In a large cluster a writer gives a relay crowdTimeout, since by itself it cannot tell a busy one from one that has frozen.
+// The deputy can: a question for its readings has it call every member, the relay too, once for all writers.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+const (
+	// suspectAfter is beyond a relay's wait for its owners, so a slow owner sends no writer to the deputy.
+	suspectAfter = wire.RelayTimeout + 50*time.Millisecond
+	// silentAfter is how long a relay then has to answer its deputy. The rest of a second is for asking the owners, and sending again.
+	silentAfter = 450 * time.Millisecond
+)
+
+// suspicion is shared by the calls that a relay is late to answer.
+type suspicion struct {
+	calls     int           // Guarded by relays.mu.
+	confirmed chan struct{} // Closed once the deputy has become the group's relay.
+}
+
+// callRelay reports whether it broke the call off, because the relay was found to be silent.
+func (c *Client) callRelay(relay *locate.Server, request *wire.SharedWrite, timeout time.Duration) (_ *wire.ShareOutcomes, silent bool, _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if timeout > suspectAfter+silentAfter {
+		defer time.AfterFunc(suspectAfter, func() {
+			c.relays.awaitSilence(ctx, relay)
+			cancel()
+		}).Stop()
+	}
+	outcomes, err := wire.RelayWrite.Call(ctx, c.pool, relay.Addr, request)
+	return outcomes, err != nil && ctx.Err() == context.Canceled, err
+}
+
+// awaitSilence returns when a relay has been found silent and replaced, or ctx has ended.
+func (r *relays) awaitSilence(ctx context.Context, relay *locate.Server) {
+	r.mu.Lock()
+	s := r.suspicions[relay]
+	if s == nil {
+		if r.suspicions == nil {
+			r.suspicions = map[*locate.Server]*suspicion{}
+		}
+		s = &suspicion{confirmed: make(chan struct{})}
+		r.suspicions[relay] = s
+		go r.examine(relay, s)
+	}
+	s.calls++
+	r.mu.Unlock()
+	select {
+	case <-s.confirmed:
+	case <-ctx.Done():
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.calls--
+}
+
+// examine asks the deputy for its readings every silentAfter, while any call waits. The first question only has it call the relay.
+// A deputy that fails or is slow is not asked again, and the calls then have their whole time.
+func (r *relays) examine(relay *locate.Server, s *suspicion) {
+	g, deputy := r.deputyOf(relay)
+	for first, asking := true, g != nil; ; first = false {
+		next := time.Now().Add(silentAfter)
+		if asking {
+			began := time.Now()
+			ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
+			members, err := wire.RelayReadings.Call(ctx, r.client.pool, deputy, &rpc.None{})
+			cancel()
+			asking = err == nil && time.Since(began) <= promptRead
+			if asking && !first && !reaches(*members, relay.Addr) && r.install(g, deputy, *members) {
+				r.endSuspicion(relay, true)
+				close(s.confirmed)
+				return
+			}
+		}
+		if time.Sleep(time.Until(next)); r.endSuspicion(relay, false) {
+			return
+		}
+	}
+}
+
+func reaches(members []wire.Member, addr string) bool {
+	return slices.ContainsFunc(members, func(m wire.Member) bool { return m.Addr == addr && m.Reading.BootID != 0 })
+}
+
+// endSuspicion forgets one that is confirmed, or for which no call waits. It reports whether it did.
+func (r *relays) endSuspicion(relay *locate.Server, confirmed bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !confirmed && r.suspicions[relay].calls > 0 {
+		return false
+	}
+	delete(r.suspicions, relay)
+	return true
+}
+
+// deputyOf returns a relay's group, or nil if it has left, and the next member.
+func (r *relays) deputyOf(relay *locate.Server) (*group, string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := r.byServer[relay]
+	if m == nil {
+		return nil, ""
+	}
+	addrs := m.group.addrs
+	return m.group, addrs[(slices.Index(addrs, relay.Addr)+1)%len(addrs)]
+}
