@@ -259,6 +259,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [203](203-a-copy-is-cells.md) The copy of a backup is cells, not files
 - [966](966-the-off-site-copy.md) The off-site copy ships rows, files and logs
 - [967](967-record-of-the-off-site-copy.md) The speed of the off-site copy
+- [972](972-a-new-leader-lacks-a-silent-servers-pace.md) A new leader lacks a silent server's pace
 - [160](160-import-and-export.md) How an import and an export resume
 - [161](161-an-export-and-the-cache.md) An export must not fill the cache
 - [327](327-an-import-follows-its-stream.md) An import follows its stream, and a timestamp in seconds needs its unit
