@@ -11,7 +11,7 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
-var allSteps = strings.Fields("format build vet lint test accidents bugs python alerts scripts browser outside mutants compat race")
+var allSteps = strings.Fields("format build vet lint test accidents bugs python alerts scripts browser install outside mutants compat race")
 
 // prepare is the step of the jobs that run only because others need them.
 const prepare = "prepare"
@@ -160,16 +160,34 @@ func (p planner) checks() []*job {
 		return &job{name: step, step: step, class: c, needs: needs, argv: []string{"bash", ".ci/tasks", step}}
 	}
 	tern, _ := p.program(false) // After it, most of what the others would each compile is in Go's cache.
-	return []*job{
+	static := check("build", build, tern)
+	return append([]*job{
 		check("format", build),
-		check("build", build, tern),
+		static,
 		check("vet", build, tern),
 		check("lint", build, tern, p.task("fetch_linter")),
-		check("alerts", build),
+		check("alerts", build, p.task("fetch_prometheus")),
 		check("scripts", build),
 		check("browser", timed, tern, p.task("install_browser")),
 		check("outside", build, tern),
 		check("compat", alone, p.task("install_compat", tern)),
+	}, p.installs(p.task("release", static))...)
+}
+
+// installs returns a job for each check of test/install.
+func (p planner) installs(release *job) []*job {
+	check := func(name string, needs ...*job) *job {
+		needs = append(needs, p.task("install_tools"), p.task("install_packaging"))
+		return &job{name: "install " + name, step: "install", needs: needs, argv: []string{"bash", ".ci/tasks", "installed", name}}
+	}
+	tern, _ := p.program(false)
+	return []*job{
+		check("package", release),
+		check("go", p.task("go_install", tern)),
+		check("tutorial", release, p.task("install_browser")),
+		check("image", release),
+		check("dashboard", release, p.task("fetch_prometheus")),
+		check("chart", release, p.task("fetch_helm")),
 	}
 }
 
