@@ -13,12 +13,27 @@ has_number() {
   curl -sS 127.0.0.1:9090/api/v1/query --data-urlencode "query=$1" | jq -e 'debug | any(.data.result[]; .value[1] != "NaN")'
 }
 await has_number 'sum(up) == 7'
-main_job --cluster tern-data --api bigtable
+main_job --cluster tern-data
 tern table create readings r # The main job drops its own, and that ends the table's metrics.
-tern put readings truck-7 r:speed=61
+
+as_admin() { curl -sS --cacert tern-data/certs/ca.crt -H "Authorization: Bearer $(cat tern-data/admin.token)" "$@"; }
+
+# Errors have a series only once there has been one. The second read goes where the table was.
+tern table create dropped r
+as_admin --fail https://127.0.0.1:7201/v1/tables/dropped/rows
+tern table drop dropped
+as_admin https://127.0.0.1:7201/v1/tables/dropped/rows | grep not_found
+
+# A rate needs counters that rise between two scrapes, so each try makes a write, and a ReadRows of the Bigtable API.
+has_number_with_traffic() {
+  tern put readings truck-7 r:speed=61 &&
+    printf '\0\0\0\0\x28\x0a\x26projects/p/instances/i/tables/readings' |
+    as_admin --http2 -H 'Content-Type: application/grpc' --data-binary @- -o rows https://127.0.0.1:8086/google.bigtable.v2.Bigtable/ReadRows &&
+    grep -q truck-7 rows && has_number "$1"
+}
 
 jq -r '.panels[].targets[]?.expr | gsub("\\$job"; "tern") | gsub("\\$__rate_interval"; "5m")' dashboard.json >queries
 jq -r '.templating.list[].query | capture("label_values\\((?<series>.*), job\\)").series' dashboard.json >>queries
 [ -s queries ] || fail "the dashboard has no query"
-while read -r query; do await has_number "$query"; done <queries
+while read -r query; do await has_number_with_traffic "$query"; done <queries
 echo "$(wc -l <queries) queries have numbers."
