@@ -321,7 +321,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [974](974-the-registry-in-four-packages.md) The registry in four packages
 - [973](973-the-fields-words.md) The field's words, tests by subject, and one way to run a process
 - [991](991-the-check-by-a-newcomer.md) The check of the code and the manual by a newcomer
-- [992](992-packages-and-their-checks.md) Packages, an image and a chart, checked on throwaway machines
+- [995](995-packages-and-their-checks.md) Packages, an image and a chart, checked on throwaway machines
 - [194](194-following-the-operations-page.md) Following the operations page on separate machines
 - [180](180-a-heat-map-of-a-million-tablets.md) A heat map of a million tablets
 - [181](181-an-event-is-a-log-line.md) An event is a log line
