@@ -21,6 +21,9 @@ block() {
     END { exit !found }' "/kit/docs/$1" || fail "$1 has no block with: $2"
 }
 
+version=$(sed -n 's/^appVersion: //p' /kit/helm/Chart.yaml)
+check_version() { [[ $(tern version) = "tern $version,"* ]] || fail "the release is $version, and the program says: $(tern version)"; }
+
 # main_job [FLAG...] stores a small fleet's readings while dashboards scan them. It fails on any wrong answer.
 main_job() { tern bench fleet --devices 100 --rate 10000 --seconds 3 --idle 0 --tablets 6 "$@"; }
 

@@ -10,6 +10,7 @@ files=$(buildah mount "$container")
 [ "$(du -sm "$files" | cut -f1)" -lt 100 ] || fail "the image has over 100 MiB"
 
 tern() { buildah run "$container" -- "$(jq -r '.Entrypoint[]' config.json)" "$@"; }
+check_version
 tern up >up.log 2>&1 &
 await grep 'Tern is serving' up.log
 main_job --cluster tern-data

@@ -4,8 +4,8 @@
 (cd /kit/dist && sha256sum --check SHA256SUMS)
 package=$(echo /kit/dist/tern_*_"$(dpkg --print-architecture)".deb)
 dpkg --install "$package"
-version=$(dpkg-query --show --showformat '${Version}' tern)
-[[ $(tern version) = "tern v${version//\~/-},"* ]] || fail "the package is $version, and has $(tern version)"
+check_version
+[ "$(dpkg-query --show --showformat '${Version}' tern)" = "$version" ] || fail "the package's version is not $version"
 
 unit=/usr/lib/systemd/system/tern@.service
 systemd-analyze verify tern@{master,store,server}.service

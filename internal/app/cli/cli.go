@@ -72,7 +72,7 @@ environment, as $TERN_MASTERS and so on.`,
   tern table create readings r:age=30d
   tern put readings truck-7#0900 r:speed=61
   tern scan readings --prefix truck-7#`,
-		Version:           node.Version(),
+		Version:           node.Version,
 		PersistentPreRunE: a.fillConnection,
 		SilenceErrors:     true,
 		SilenceUsage:      true,
@@ -112,9 +112,8 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 func (a *app) versionCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "version", Short: "Print the version of this program", Example: "  tern version --json"}
 	return a.plainCommand(cmd, func(_ context.Context, out *output, _ []string) error {
-		version := node.Version()
-		out.either(map[string]string{"version": version, "go": runtime.Version()}, func() {
-			out.printf("tern %s, built with %s for %s/%s\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		out.either(map[string]string{"version": node.Version, "commit": node.Commit(), "go": runtime.Version()}, func() {
+			out.printf("tern %s, commit %s, built with %s for %s/%s\n", node.Version, node.Commit(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		})
 		return nil
 	})

@@ -12,7 +12,6 @@ import (
 	"net"
 	"regexp"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 
@@ -80,14 +79,6 @@ type node struct {
 	etcdClient *etcd.Client // Set by dial.
 }
 
-// Version is that of the module, which Go takes from the tag or the commit that was built.
-func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
-	}
-	return "(unknown)"
-}
-
 var validName = regexp.MustCompile(`^[a-zA-Z0-9][-_.a-zA-Z0-9]{0,63}$`)
 
 // run runs a role until ctx ends. If the masters' records are replaced, it starts the role afresh.
@@ -96,7 +87,7 @@ func run(ctx context.Context, c Config, role func(context.Context, *node) error)
 		return fmt.Errorf("bad --name %q: use 1 to 64 letters, digits, '_', '-' or '.'", c.Name)
 	}
 	c.Log = c.Log.With("node", c.Name)
-	c.Log.Info("starting", "version", Version(), "cores", runtime.GOMAXPROCS(0), "memory_mib", tuning.Memory()>>20)
+	c.Log.Info("starting", "version", Version, "commit", Commit(), "cores", runtime.GOMAXPROCS(0), "memory_mib", tuning.Memory()>>20)
 	for {
 		err := runOnce(ctx, c, role)
 		if errors.Is(err, registry.ErrEarlierVersion) {
