@@ -97,6 +97,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [821](821-a-beat-that-costs-no-throughput.md) A log sends on the longest beat that costs no throughput
 - [822](822-what-storage-costs-without-writes.md) Idle storage nodes and logs, cold starts, and open files
 - [928](928-one-processor-for-a-lightly-loaded-server.md) A lightly loaded server runs on one of Go's processors
+- [1016](1016-one-processor-only-in-a-wide-cluster.md) One processor only in a wide cluster
 - [929](929-the-first-second-with-a-zone-down.md) The first second with a zone down
 - [930](930-a-third-copy-on-slow-disks.md) How long a third copy has on slow disks
 - [931](931-record-of-recovery-of-a-quiet-log.md) A record of the recovery of a quiet log

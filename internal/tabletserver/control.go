@@ -128,6 +128,7 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 		s.version.Store(int64(request.Version))
 	}
 	advice := tabletgroup.Advice{Settings: request.Settings, MeanLoad: request.MeanLoad, Servers: len(s.roster.All())}
+	s.Scheduler.SetServers(advice.Servers)
 	data := in.groups[ids.DataGroup]
 	data.Advise(advice)
 	// Everything else waits for the catalog, so nothing may hold it back.

@@ -46,6 +46,8 @@ type Machine interface {
 	Yield()
 	// Working is told of each request and each stint. Work that is urgent needs all the cores at once.
 	Working(urgent bool)
+	// SetServers is told how many table servers the cluster has.
+	SetServers(n int)
 }
 
 // Scheduler paces the bulk work of one process. It is safe for concurrent use, and has no goroutine or timer of its own.
@@ -89,6 +91,13 @@ func (s *Scheduler) NoteInteractive() {
 func (s *Scheduler) NoteWork() {
 	if s != nil {
 		s.machine.Working(false)
+	}
+}
+
+// SetServers says how many table servers the cluster has. Among many, a lightly loaded one does without some cores.
+func (s *Scheduler) SetServers(n int) {
+	if s != nil {
+		s.machine.SetServers(n)
 	}
 }
 

@@ -23,6 +23,7 @@ type fakeMachine struct {
 func (*fakeMachine) Cores() float64 { return 12 }
 func (*fakeMachine) Yield()         {}
 func (*fakeMachine) Working(bool)   {}
+func (*fakeMachine) SetServers(int) {}
 
 func (m *fakeMachine) Idle() float64 {
 	used := float64(m.bulk.Load()-m.seen) / float64(time.Since(m.at))

@@ -19,6 +19,7 @@ func (saturated) Cores() float64 { return 4 }
 func (saturated) Idle() float64  { return 0 }
 func (saturated) Yield()         {}
 func (saturated) Working(bool)   {}
+func (saturated) SetServers(int) {}
 
 // endlessCursor takes a microsecond for each cell.
 type endlessCursor struct{ block.Cursor }

@@ -36,6 +36,12 @@ func (c *cores) Working(urgent bool) {
 	}
 }
 
+func (c *cores) SetServers(n int) {
+	if c.processors != nil {
+		c.processors.setServers(n)
+	}
+}
+
 // processTime does not tell Go's scheduler of its system call, which would wake the runtime's monitor.
 func processTime() time.Duration {
 	var used unix.Timespec

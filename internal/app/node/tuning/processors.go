@@ -12,9 +12,11 @@ import (
 )
 
 // Whenever a goroutine becomes ready and one of Go's processors is idle, the runtime wakes a thread, which mostly finds the work
-// already taken. That is a quarter of what a lightly loaded server costs. So such a server has one processor, and gets
-// them all at the first sign that work waits. Journal 928 has the figures.
+// already taken. That is a quarter of what a lightly loaded server costs. So in a wide cluster such a server has one processor, and gets
+// them all at the first sign that work waits. Journals 928 and 1016 have the figures.
 const (
+	// A cluster is wide from so many table servers on. A smaller one would save under a core in all, and pay with longer waits in a burst.
+	wideCluster = 32
 	// lookAtLoadEvery is the least time between two looks. Work causes them, since so fast a timer would cost more than is saved.
 	lookAtLoadEvery = 5 * time.Millisecond
 	// The signs are that so much of a core was used between two looks, or that a goroutine has waited so long for a processor.
@@ -61,20 +63,21 @@ func (j *loadJudge) add(now load, urgent bool) {
 
 // processors applies a loadJudge. It is safe for concurrent use.
 type processors struct {
-	used    func() time.Duration
-	began   time.Time
-	next    atomic.Int64 // Since began: when the next look is due.
-	light   atomic.Bool
-	changed notify.Signal
+	used      func() time.Duration
+	longWaits func() uint64 // Needs mu.
+	began     time.Time
+	next      atomic.Int64 // Since began: when the next look is due.
+	wide      atomic.Bool
+	light     atomic.Bool
+	changed   notify.Signal
 
-	mu    sync.Mutex // Guards the fields below.
+	mu    sync.Mutex // Guards judge.
 	judge loadJudge
-	waits []metrics.Sample
 }
 
 // fitProcessors has effect for as long as the process lives.
 func fitProcessors(used func() time.Duration) *processors {
-	p := &processors{used: used, began: time.Now(), changed: notify.NewSignal(), waits: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
+	p := &processors{used: used, longWaits: countLongWaits(), began: time.Now(), changed: notify.NewSignal()}
 	go func() {
 		for tick := time.Tick(calmFor); ; {
 			select {
@@ -88,13 +91,26 @@ func fitProcessors(used func() time.Duration) *processors {
 	return p
 }
 
+func (p *processors) setServers(n int) {
+	if wide := n >= wideCluster; p.wide.Swap(wide) != wide {
+		p.judgeLoad(true) // The load is judged afresh.
+	}
+}
+
 func (p *processors) look(urgent bool) {
+	if !p.wide.Load() {
+		return
+	}
 	now := int64(time.Since(p.began))
 	if next := p.next.Load(); !urgent && (now < next || !p.next.CompareAndSwap(next, now+int64(lookAtLoadEvery))) {
 		return
 	}
+	p.judgeLoad(urgent)
+}
+
+func (p *processors) judgeLoad(urgent bool) {
 	p.mu.Lock()
-	p.judge.add(load{time.Since(p.began), p.used(), p.longWaits()}, urgent)
+	p.judge.add(load{time.Since(p.began), p.used(), p.longWaits()}, urgent || !p.wide.Load())
 	changed := p.light.Swap(p.judge.light) != p.judge.light
 	if p.mu.Unlock(); changed {
 		p.changed.Raise()
@@ -102,14 +118,17 @@ func (p *processors) look(urgent bool) {
 	}
 }
 
-// longWaits needs p.mu.
-func (p *processors) longWaits() (count uint64) {
-	metrics.Read(p.waits)
-	waits := p.waits[0].Value.Float64Histogram()
-	for i, n := range waits.Counts {
-		if waits.Buckets[i] >= longWait.Seconds() {
-			count += n
+// countLongWaits returns a function that says how often a goroutine has waited longWait for a processor. Its calls must not overlap.
+func countLongWaits() func() uint64 {
+	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	return func() (count uint64) {
+		metrics.Read(samples)
+		waits := samples[0].Value.Float64Histogram()
+		for i, n := range waits.Counts {
+			if waits.Buckets[i] >= longWait.Seconds() {
+				count += n
+			}
 		}
+		return count
 	}
-	return count
 }

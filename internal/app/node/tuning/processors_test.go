@@ -2,7 +2,10 @@ package tuning
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/terntables/tern/internal/base/notify"
 )
 
 func TestOneProcessorIsEnoughOnlyWhileNoWorkWaits(t *testing.T) {
@@ -37,4 +40,18 @@ func TestOneProcessorIsEnoughOnlyWhileNoWorkWaits(t *testing.T) {
 			t.Fatalf("after %s, at %v, the load counts as light: %t", step.what, now.at, judge.light)
 		}
 	}
+}
+
+func TestOnlyAServerOfAWideClusterRunsOnOneProcessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		idle := &processors{used: func() time.Duration { return 0 }, longWaits: func() uint64 { return 0 }, began: time.Now(), changed: notify.NewSignal()}
+		for _, servers := range []int{0, 6, wideCluster, wideCluster - 1, 600} {
+			time.Sleep(calmFor)
+			idle.setServers(servers)
+			time.Sleep(calmFor)
+			if idle.look(false); idle.light.Load() != (servers >= wideCluster) {
+				t.Errorf("an idle server among %d has one processor: %t", servers, idle.light.Load())
+			}
+		}
+	})
 }
