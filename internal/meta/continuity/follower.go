@@ -192,6 +192,12 @@ func (f *Follower) Run(ctx context.Context) error {
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	untilTimeSeen, timeSeen := context.WithCancel(ctx)
+	defer timeSeen()
+	// Only a new cluster has published no time. A node needs to have seen one, to show in a vote that it was in touch.
+	awaitFirstTime := sync.OnceFunc(func() {
+		running.Go(func() { f.recheckOnChanges(untilTimeSeen, keyspace.HorizonKey, rate.Inf) })
+	})
 	pause := checkEveryWithoutDisk
 	running.Go(func() { f.recheckOnChanges(ctx, keyspace.ConfirmedPrefix, rate.Inf) })
 	if f.Remember != nil {
@@ -212,6 +218,11 @@ func (f *Follower) Run(ctx context.Context) error {
 		f.checked.Raise()
 		if now.err == nil {
 			retry, nextComplaint = backoff.Backoff{}, time.Time{}
+			if now.followed.Run != 0 {
+				timeSeen()
+			} else if f.Votes {
+				awaitFirstTime()
+			}
 			f.rest(ctx, pause)
 			continue
 		}
@@ -323,7 +334,7 @@ func (f *Follower) stuckWithAStray(s followerState, masters registry.Identity) b
 func (f *Follower) glance(ctx context.Context, s followerState) (latest registry.Identity, holds bool, err error) {
 	latest = s.followed
 	if f.Remember != nil { // It is read first, so that it is of the timeline that is then found to go on.
-		if latest.Tick, err = f.raw.Tick(ctx); errors.Is(err, kv.ErrRequirement) {
+		if latest.Tick, latest.Run, err = f.raw.Tick(ctx); errors.Is(err, kv.ErrRequirement) {
 			return latest, false, nil
 		} else if err != nil {
 			return latest, false, err

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
@@ -90,6 +91,62 @@ func TestBugACopyThatGlimpsesTheOldTimelineVotesAsAnOriginal(t *testing.T) {
 			_, votes, err := masters.votes(ctx)
 			if testkit.Check(t, err); len(votes) != 1 || votes[0].Copied != c.copied || caughtUp == c.copied {
 				t.Errorf("after %s the votes are %+v, and caught up is %t", name, votes, caughtUp)
+			}
+		})
+	}
+}
+
+// B196. A node checks once a second, so it has often missed the last publication of the time when etcd stops.
+func TestANodeThatRanOnIsInTouchHoweverLongEtcdWasAway(t *testing.T) {
+	for name, c := range map[string]struct {
+		joinsFirst bool
+		missed     time.Duration
+		inTouch    bool
+	}{
+		"it missed a second":              {missed: time.Second, inTouch: true},
+		"it joined before the first time": {joinsFirst: true, missed: time.Second, inTouch: true},
+		"it missed a lease":               {missed: inTouchFor},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, store := t.Context(), memkv.New()
+			masters := recordsIn(store)
+			publish := func(run time.Duration) {
+				old, err := masters.Watermark(ctx)
+				testkit.Check(t, err)
+				_, err = masters.AdvanceWatermark(ctx, old, clock.Record{Run: run.Microseconds()})
+				testkit.Check(t, err)
+			}
+			testkit.Check(t, masters.Found(ctx, "CLUSTER"))
+			founding, err := masters.Identity(ctx)
+			testkit.Check(t, err)
+			confirmed := founding.History
+			confirmed.State = timeline.Confirmed
+			testkit.Check(t, masters.ReplaceHistory(ctx, founding, confirmed))
+			if !c.joinsFirst {
+				publish(time.Hour)
+			}
+
+			node := NewFollower(store, FollowerConfig{
+				Name: "store", Log: slog.Default(), Votes: true,
+				Entered: func(timeline.ID) {}, Remember: func(string, timeline.Position) error { return nil },
+			})
+			reachable, cutOff := context.WithCancel(ctx)
+			go func() { _ = node.Run(reachable) }()
+			time.Sleep(checkEvery / 10)
+			if c.joinsFirst {
+				publish(time.Hour)
+			}
+			time.Sleep(checkEvery / 10)
+			cutOff()
+			synctest.Wait()
+			publish(time.Hour + c.missed)
+			time.Sleep(time.Minute)
+
+			testkit.Check(t, masters.Propose(ctx, timeline.Restart))
+			node.check(ctx, *node.last.Load())
+			_, votes, err := masters.votes(ctx)
+			if testkit.Check(t, err); len(votes) != 1 || votes[0].InTouch != c.inTouch {
+				t.Errorf("%s, and the votes are %+v", name, votes)
 			}
 		})
 	}

@@ -48,7 +48,7 @@ func (f *Follower) consider(ctx context.Context, s *followerState, masters regis
 	s.undecided = f.Votes || f.Tallies
 	if f.Votes && !s.voted {
 		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Disk: f.Disk, Time: string(*f.kept.stored.Load())}
-		vote.InTouch = s.followed.Current != 0 && (s.seen.Tick >= int64(masters.Tick) || time.Since(s.touched) < inTouchFor)
+		vote.InTouch = s.inTouch(masters)
 		vote.RanOn = s.served && !s.copied && masters.JustBefore(s.followed.Current)
 		vote.Copied, vote.Unmarked = s.copied && f.Copied, s.copied && f.Unmarked
 		if masters.Cause == timeline.AcceptedLoss && f.Saved != nil && !vote.Empty {
@@ -65,6 +65,17 @@ func (f *Follower) consider(ctx context.Context, s *followerState, masters regis
 		return f.tally(ctx, s, masters)
 	}
 	return errOthersVoting
+}
+
+// inTouch reports whether the node has run on, and followed the last timeline until less than a lease before its end.
+// The run count shows how long that one went on after the node's last check, however long etcd has been away since.
+func (s *followerState) inTouch(masters registry.Identity) bool {
+	if s.followed.Current == 0 {
+		return false
+	}
+	missed := time.Duration(masters.Run-s.followed.Run) * time.Microsecond
+	return s.seen.Tick >= int64(masters.Tick) || time.Since(s.touched) < inTouchFor ||
+		masters.JustBefore(s.followed.Current) && 0 < missed && missed < inTouchFor
 }
 
 func (f *Follower) tally(ctx context.Context, s *followerState, masters registry.Identity) error {

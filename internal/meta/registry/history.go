@@ -21,6 +21,7 @@ type Identity struct {
 	timeline.History
 	Revision kv.Revision
 	Tick     kv.Revision // As in timeline.Position. It was read just before the rest.
+	Run      int64       // The run count that was published at Tick, in microseconds.
 	Stamp    kv.Revision // As in timeline.Position.
 	Quiet    timeline.Quiet
 
@@ -40,16 +41,17 @@ func (i Identity) Holds(seen timeline.Position) bool {
 	return i.History.Holds(seen, int64(i.Revision), int64(i.Tick))
 }
 
-// Tick reads Identity.Tick alone.
-func (r *Registry) Tick(ctx context.Context) (kv.Revision, error) {
+// Tick reads Identity.Tick and Identity.Run alone. A run count that is missing or damaged reads as zero.
+func (r *Registry) Tick(ctx context.Context) (_ kv.Revision, run int64, _ error) {
 	e, err := r.kv.Get(ctx, keyspace.HorizonKey)
-	return e.Revision, err
+	published, _ := decodeWatermarkPart(e) // Those who need the time report the damage.
+	return e.Revision, published.Micros, err
 }
 
 // Identity reads it. It fails with errs.NotServing until the cluster has been founded.
 func (r *Registry) Identity(ctx context.Context) (Identity, error) {
 	ctx = kv.Unchecked(ctx)
-	tick, err := r.Tick(ctx)
+	tick, run, err := r.Tick(ctx)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -62,7 +64,7 @@ func (r *Registry) Identity(ctx context.Context) (Identity, error) {
 		byKey[e.Key] = e
 	}
 	record := byKey[keyspace.HistoryKey]
-	i := Identity{Revision: revision, Tick: tick, Stamp: byKey[keyspace.StampKey].Revision,
+	i := Identity{Revision: revision, Tick: tick, Run: run, Stamp: byKey[keyspace.StampKey].Revision,
 		Unchanged: kv.Unchanged{Key: keyspace.HistoryKey, Revision: record.Revision}}
 	i.Quiet = QuietOf(byKey[keyspace.StampKey])
 	c, err := decodeCluster(byKey[keyspace.ClusterKey])
