@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 
 	"github.com/terntables/tern"
@@ -90,6 +91,19 @@ func (b *Bigtable) call(ctx context.Context, method string, request message, tak
 			return err
 		}
 	}
+}
+
+// isRetryable is true of refusals, and of the other codes that stock clients retry.
+func isRetryable(code codes.Code) bool {
+	return code == codes.Aborted || code == codes.ResourceExhausted || code == codes.Unavailable || code == codes.DeadlineExceeded
+}
+
+// gaveUp adds the last attempt's error, which may be nil, to that of the context.
+func gaveUp(last, ended error) error {
+	if last == nil {
+		return ended
+	}
+	return fmt.Errorf("%w, after %w", ended, last)
 }
 
 // rawCodec passes messages through gRPC as they are.

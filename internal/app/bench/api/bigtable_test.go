@@ -27,6 +27,7 @@ type peer struct {
 	pb.UnimplementedBigtableServer
 	verdict func(call, entry int) codes.Code // Entry -1 is the whole call.
 	spoil   func([]*pb.ReadRowsResponse_CellChunk) []*pb.ReadRowsResponse_CellChunk
+	cutOff  int // If positive, a scan is UNAVAILABLE after so many messages.
 
 	mu    sync.Mutex
 	calls int
@@ -68,7 +69,10 @@ func (p *peer) ReadRows(req *pb.ReadRowsRequest, out pb.Bigtable_ReadRowsServer)
 		}
 		chunks = append(chunks, rowChunks(row)...)
 	}
-	for some := range slices.Chunk(p.spoil(chunks), 333) {
+	for i, some := range slices.Collect(slices.Chunk(p.spoil(chunks), 333)) {
+		if i > 0 && i == p.cutOff {
+			return status.Error(codes.Unavailable, "as asked")
+		}
 		if err := out.Send(&pb.ReadRowsResponse{Chunks: some}); err != nil {
 			return err
 		}
@@ -161,17 +165,56 @@ func TestADayComesBackDespiteRefusals(t *testing.T) {
 	}
 }
 
-func TestAnUnknownOutcomeIsNotSentAgain(t *testing.T) {
+func TestWritesAreRetriedAsStockClientsDo(t *testing.T) {
 	shape := fleet.Tidy{Fleet: oneDevice}
-	for _, failing := range []int{-1, 5} {
-		p := &peer{verdict: func(call, entry int) codes.Code {
-			if call == 1 && entry == failing {
-				return codes.Unavailable
+	for code, want := range map[codes.Code]codes.Code{
+		codes.Unavailable: codes.OK, codes.DeadlineExceeded: codes.OK, codes.Internal: codes.Internal, codes.NotFound: codes.NotFound,
+	} {
+		for _, failing := range []int{-1, 5} {
+			p := &peer{verdict: func(call, entry int) codes.Code {
+				if call == 1 && entry == failing {
+					return code
+				}
+				return codes.OK
+			}}
+			err := write(t.Context(), serve(t, p, shape), shape, 10)
+			p.mu.Lock()
+			if status.Code(err) != want || err == nil && len(p.rows) != 10 {
+				t.Errorf("%v for entry %d: %d rows were written, and the error is %v", code, failing, len(p.rows), err)
 			}
-			return codes.OK
-		}}
-		if err := write(t.Context(), serve(t, p, shape), shape, 10); status.Code(err) != codes.Unavailable {
-			t.Errorf("entry %d: got %v", failing, err)
+			p.mu.Unlock()
+		}
+	}
+}
+
+func TestRetriesEndWithTheirContext(t *testing.T) {
+	shape := fleet.Tidy{Fleet: oneDevice}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	p := &peer{verdict: func(call, _ int) codes.Code {
+		if call == 3 {
+			cancel()
+		}
+		return codes.Unavailable
+	}}
+	if err := write(ctx, serve(t, p, shape), shape, 10); !errors.Is(err, context.Canceled) && status.Code(err) != codes.Canceled {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestABrokenScanResumesAfterItsLastWholeRow(t *testing.T) {
+	type chunks = []*pb.ReadRowsResponse_CellChunk
+	for _, shape := range []fleet.Shape{fleet.Tidy{Fleet: oneDevice}, fleet.Messy{Fleet: oneDevice}} {
+		p := &peer{verdict: func(int, int) codes.Code { return codes.OK }, spoil: func(c chunks) chunks { return c }, cutOff: 21}
+		store := serve(t, p, shape)
+		if err := write(t.Context(), store, shape, fleet.DayRows+2); err != nil {
+			t.Fatal(err)
+		}
+		check := fleet.NewCheck(shape)
+		start, end := check.Begin(oneDevice.Device(0), fleet.DayRows+1)
+		_, err := store.Scan(t.Context(), start, end, check)
+		if err := errors.Join(err, check.End(2*fleet.DayRows)); err != nil {
+			t.Errorf("%T: %v", shape, err)
 		}
 	}
 }

@@ -38,7 +38,7 @@ type mutateBatch struct {
 	// Entry i is request[bounds[i]:bounds[i+1]]. The table's name comes before them.
 	bounds   []int
 	outcomes []outcome     // Of the attempt under way, by entry.
-	advised  time.Duration // The delay that came with its first refusal.
+	advised  time.Duration // The delay that came with its first failure.
 }
 
 type outcome uint8
@@ -46,7 +46,7 @@ type outcome uint8
 const (
 	unanswered outcome = iota
 	acknowledged
-	refused // It was not applied, and may be sent again.
+	failed // It is to be sent again.
 )
 
 // NewBatch implements load.Store.
@@ -73,31 +73,32 @@ func (b *mutateBatch) Add(row *fleet.Row) {
 	b.request, b.bounds = m, append(b.bounds, len(m))
 }
 
+// Send repeats the rows that fail for a while. Each has its timestamp, so one that is written twice is the same cell.
 func (b *mutateBatch) Send(ctx context.Context) error {
 	var wait backoff.Backoff
 	for {
 		b.outcomes, b.advised = append(b.outcomes[:0], make([]outcome, len(b.bounds)-1)...), 0
 		err := b.store.call(ctx, mutateRowsMethod, b.request, func(response *message) error { return b.takeResults(ctx, response) })
 		switch {
-		case isRefusal(status.Code(err)):
+		case isRetryable(status.Code(err)):
 			b.advised = retryDelay(status.Convert(err))
 		case err != nil:
 			return err
 		case slices.Contains(b.outcomes, unanswered):
 			return fmt.Errorf("MutateRows said nothing of entry %d", slices.Index(b.outcomes, unanswered))
-		case !slices.Contains(b.outcomes, refused):
+		case !slices.Contains(b.outcomes, failed):
 			b.request, b.bounds = b.request[:b.bounds[0]], b.bounds[:1]
 			return nil
 		}
-		b.dropAcknowledged()
+		if b.dropAcknowledged(); len(b.bounds) == 1 { // The call failed after its last answer.
+			return nil
+		}
 		_ = backoff.Sleep(ctx, b.advised) // The next wait sees if ctx has ended.
-		if err := wait.Wait(ctx); err != nil {
-			return fmt.Errorf("%d rows were still being refused: %w", len(b.bounds)-1, err)
+		if ended := wait.Wait(ctx); ended != nil {
+			return fmt.Errorf("%d rows were still not acknowledged: %w", len(b.bounds)-1, gaveUp(err, ended))
 		}
 	}
 }
-
-func isRefusal(code codes.Code) bool { return code == codes.Aborted || code == codes.ResourceExhausted }
 
 func retryDelay(s *status.Status) time.Duration {
 	for _, detail := range s.Details() {
@@ -136,8 +137,8 @@ func (b *mutateBatch) takeResults(ctx context.Context, response *message) error 
 		case code == codes.OK:
 			b.outcomes[index] = acknowledged
 			rows++
-		case isRefusal(code):
-			b.outcomes[index] = refused
+		case isRetryable(code):
+			b.outcomes[index] = failed
 			var entry pb.MutateRowsResponse_Entry
 			if b.advised == 0 && proto.Unmarshal(f.bytes, &entry) == nil {
 				b.advised = retryDelay(status.FromProto(entry.GetStatus()))

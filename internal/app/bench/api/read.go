@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/grpc/status"
+
 	"github.com/terntables/tern/internal/app/bench/fleet"
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/model/keys"
 )
 
@@ -21,12 +24,24 @@ const (
 	chunkValue, chunkValueSize, chunkReset, chunkCommit   = 6, 7, 8, 9
 )
 
-// Scan implements load.Store. The protocol does not tell of files.
+// Scan implements load.Store. As stock clients do, it resumes a broken scan after its last whole row.
+// The protocol does not tell of files.
 func (b *Bigtable) Scan(ctx context.Context, start, end []byte, check *fleet.Check) (files int, err error) {
-	bounds := withBytes(withBytes(nil, rangeStartClosed, start), rangeEndOpen, end)
-	request := withBytes(withBytes(nil, readTable, b.table), readRows, withBytes(nil, rowsRange, bounds))
-	rows := rowMerger{check: check}
-	if err := b.call(ctx, readRowsMethod, request, rows.takeResponse); err != nil {
+	var wait backoff.Backoff
+	rows := rowMerger{check: check, resume: slices.Clone(start)}
+	for {
+		bounds := withBytes(withBytes(nil, rangeStartClosed, rows.resume), rangeEndOpen, end)
+		request := withBytes(withBytes(nil, readTable, b.table), readRows, withBytes(nil, rowsRange, bounds))
+		if err = b.call(ctx, readRowsMethod, request, rows.takeResponse); !isRetryable(status.Code(err)) {
+			break
+		}
+		rows.cells = rows.cells[:0]
+		_ = backoff.Sleep(ctx, retryDelay(status.Convert(err))) // The next wait sees if ctx has ended.
+		if ended := wait.Wait(ctx); ended != nil {
+			return 0, gaveUp(err, ended)
+		}
+	}
+	if err != nil {
 		return 0, err
 	}
 	if len(rows.cells) > 0 {
@@ -37,9 +52,10 @@ func (b *Bigtable) Scan(ctx context.Context, start, end []byte, check *fleet.Che
 
 // rowMerger puts chunks together, and shows a row to check once it is committed.
 type rowMerger struct {
-	check *fleet.Check
-	key   []byte
-	cells []chunk // Of the open row, with what each left out filled in. Empty between rows.
+	check  *fleet.Check
+	resume []byte // The first key that may still come.
+	key    []byte
+	cells  []chunk // Of the open row, with what each left out filled in. Empty between rows.
 }
 
 // chunk is a CellChunk. Its slices point into the response, and are nil if absent.
@@ -124,6 +140,6 @@ func (r *rowMerger) takeChunk(c *chunk) error {
 			return err
 		}
 	}
-	r.cells = r.cells[:0]
+	r.cells, r.resume = r.cells[:0], append(append(r.resume[:0], r.key...), 0)
 	return r.check.EndRow()
 }
