@@ -15,7 +15,7 @@ recommends: [ca-certificates, curl]
 contents:
   - {src: tern, dst: /usr/bin/tern}
   - {src: tern@.service, dst: /usr/lib/systemd/system/tern@.service}
-  - {src: tern.env, dst: /etc/tern/tern.env, type: config|noreplace, file_info: {mode: 0600}} # It may hold a bucket's keys.
+  - {src: tern.env, dst: /usr/share/tern/tern.env} # No conffile, which a purge would delete and dpkg would offer to replace.
   - {src: alerts.yml, dst: /usr/share/tern/alerts.yml}
   - {src: dashboard.json, dst: /usr/share/tern/dashboard.json}
   - {src: LICENSE, dst: /usr/share/doc/tern/copyright}

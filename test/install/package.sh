@@ -6,6 +6,7 @@ package=$(echo /kit/dist/tern_*_"$(dpkg --print-architecture)".deb)
 dpkg --install "$package"
 check_version
 [ "$(dpkg-query --show --showformat '${Version}' tern)" = "$version" ] || fail "the package's version is not $version"
+[ "$(stat -c %a /etc/tern/tern.env)" = 600 ] || fail "others can read the flags"
 
 unit=/usr/lib/systemd/system/tern@.service
 systemd-analyze verify tern@{master,store,server}.service
@@ -54,3 +55,9 @@ dpkg --remove tern
 install -D -o tern /dev/null /var/lib/tern/store/kept
 dpkg --purge tern
 [[ $(stat -c %U /var/lib/tern/store/kept) = tern && -e /etc/tern/certs/node.pem ]] || fail "a purge took the data, its user or the certificate"
+grep -q TERN_MASTER_PEERS /etc/tern/tern.env || fail "a purge took the flags, without which the data does not start"
+
+# Over an installation by hand, it asks nothing, and names the program that would hide its own.
+install -D /dev/null /usr/local/bin/tern
+dpkg --install "$package" </dev/null 2>&1 | grep '/usr/local/bin/tern is used'
+grep -q TERN_MASTER_PEERS /etc/tern/tern.env || fail "the package replaced flags that were there before it"
