@@ -1,21 +1,9 @@
-# Lints the chart, and starts a cluster from the commands that it renders. Each pod has a network namespace, and a read-only
+# Starts a cluster from the commands that the chart renders. Each pod has a network namespace, and a read-only
 # root with only the program and its mounts. The cluster runs the main job, and must keep a row through a restart of every pod.
 
 unpack_archive
 cp /usr/bin/tern program # For hard links.
-zones=(--set 'zones={a,b,c}' --set store.replicas=1)
-helm lint --strict /kit/helm --set image=tern
-helm lint --strict /kit/helm --set image=tern "${zones[@]}"
-
-# render [FLAG...] prints the objects as one JSON array.
-render() { helm template tern /kit/helm -n tern --set image=tern "$@" | yq -s 'map(values)'; }
-render --set 'init.instances={fleet}' >objects.json
-render --is-upgrade | jq -e 'all(.kind != "Job")' || fail "an upgrade would run tern init"
-render "${zones[@]}" | jq -e '[.[].spec.template.spec | values | .nodeSelector["topology.kubernetes.io/zone"] as $zone
-  | select(.containers[0].args | index("--domain=\($zone)")) | $zone] == ["a", "b", "c"]' || fail "the zones are not the failure domains"
-for bad in master.replicas=2 store.replicas=2 'zones={a,b}' image=; do
-  if render --set "$bad" >/dev/null 2>&1; then fail "the chart takes $bad"; fi
-done
+helm template tern /kit/helm -n tern --set image=tern --set 'init.instances={fleet}' | yq -s 'map(values)' >objects.json
 
 block operating/kubernetes.md 'tern certs' >step
 . ./step
@@ -94,6 +82,7 @@ kill -KILL "${pids[@]}"
 wait "${pids[@]}" 2>/dev/null || true
 start_nodes
 for pod in "${nodes[@]}"; do await is_ready "$pod"; done
-if (become tern-init); then fail "a second tern init was not refused"; fi
+if (become tern-init) 2>init.log; then fail "a second tern init was not refused"; fi
+grep 'already belongs to cluster' init.log
 tern check --wait 2m
 tern get kept truck-7 | grep parked

@@ -3,6 +3,7 @@
 {{- if lt (len $zones | default (int .Values.store.replicas)) 3 }}
 {{- fail "three copies need three failure domains: name three zones, or none and three store.replicas" }}
 {{- end }}
+{{- include "tern.guard" (dict "root" . "sets" (lookup "apps/v1" "StatefulSet" .Release.Namespace "").items) }}
 {{- $etcd := include "tern.masters" (dict "root" . "port" 7021) | print "--etcd=" }}
 {{- $peers := include "tern.masters" (dict "root" . "port" 7031 "named" true) | print "--peers=" }}
 
