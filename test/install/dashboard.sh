@@ -10,7 +10,7 @@ jq '{global: {scrape_interval: "1s"}, rule_files: ["alerts.yml"], scrape_configs
 prometheus --config.file prometheus.yml --storage.tsdb.path metrics --web.listen-address 127.0.0.1:9090 >prometheus.log 2>&1 &
 
 has_number() {
-  curl -sS 127.0.0.1:9090/api/v1/query --data-urlencode "query=$1" | jq -e 'debug | any(.data.result[]; .value[1] != "NaN")'
+  curl -sS 127.0.0.1:9090/api/v1/query --data-urlencode "query=$1" | jq -e 'debug | any(.data.result[]; .value[1] | test("NaN|Inf") | not)'
 }
 await has_number 'sum(up) == 7'
 main_job --cluster tern-data
@@ -18,15 +18,19 @@ tern table create readings r # The main job drops its own, and that ends the tab
 
 as_admin() { curl -sS --cacert tern-data/certs/ca.crt -H "Authorization: Bearer $(cat tern-data/admin.token)" "$@"; }
 
-# Errors have a series only once there has been one. The second read goes where the table was.
-tern table create dropped r
-as_admin --fail https://127.0.0.1:7201/v1/tables/dropped/rows
-tern table drop dropped
-as_admin https://127.0.0.1:7201/v1/tables/dropped/rows | grep not_found
+# Errors have a series only once there has been one. The second read goes where the table was, unless its client knows better by then.
+drops=0
+has_error() {
+  local table=dropped$((++drops))
+  tern table create $table r && as_admin --fail https://127.0.0.1:7201/v1/tables/$table/rows &&
+    tern table drop $table && as_admin https://127.0.0.1:7201/v1/tables/$table/rows | grep not_found &&
+    has_number 'tern_call_errors_total{method="read"}'
+}
+await has_error
 
 # A rate needs counters that rise between two scrapes, so each try makes a write, and a ReadRows of the Bigtable API.
 has_number_with_traffic() {
-  tern put readings truck-7 r:speed=61 &&
+  rm -f rows && tern put readings truck-7 r:speed=61 &&
     printf '\0\0\0\0\x28\x0a\x26projects/p/instances/i/tables/readings' |
     as_admin --http2 -H 'Content-Type: application/grpc' --data-binary @- -o rows https://127.0.0.1:8086/google.bigtable.v2.Bigtable/ReadRows &&
     grep -q truck-7 rows && has_number "$1"
