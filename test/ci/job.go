@@ -38,6 +38,7 @@ type job struct {
 	argv    []string
 	env     []string
 	test    string // The Go test whose verdict the output must have, if any.
+	maySkip bool   // It exits with skipCode where the machine lacks something.
 	threads int    // Its GOMAXPROCS. Zero leaves it as many as its cores.
 
 	expected cost

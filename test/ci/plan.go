@@ -178,7 +178,7 @@ func (p planner) checks() []*job {
 func (p planner) installs(release *job) []*job {
 	check := func(name string, needs ...*job) *job {
 		needs = append(needs, p.task("install_tools"), p.task("install_packaging"))
-		return &job{name: "install " + name, step: "install", needs: needs, argv: []string{"bash", ".ci/tasks", "installed", name}}
+		return &job{name: "install " + name, step: "install", needs: needs, argv: []string{"bash", ".ci/tasks", "installed", name}, maySkip: true}
 	}
 	tern, _ := p.program(false)
 	return []*job{
@@ -188,6 +188,10 @@ func (p planner) installs(release *job) []*job {
 		check("image", release),
 		check("dashboard", release, p.task("fetch_prometheus")),
 		check("chart", release, p.task("fetch_helm")),
+		{
+			name: "install lint-chart", step: "install", class: build,
+			needs: []*job{p.task("install_packaging"), p.task("fetch_helm")}, argv: []string{"bash", ".ci/tasks", "lint_chart"},
+		},
 	}
 }
 

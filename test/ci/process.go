@@ -23,6 +23,8 @@ const (
 	wholeRun, wholeRunCores = time.Hour, 32
 	// quitLimit is how long a job has to print its goroutines or clean up, once it is told to end.
 	quitLimit = 10 * time.Second
+	// skipCode is that of Automake's tests. The job's last line is its reason.
+	skipCode = 77
 )
 
 // A launcher runs jobs as processes.
@@ -60,9 +62,13 @@ func (l *launcher) run(ctx context.Context, j *job, p place) result {
 	if err == nil {
 		r.took, err = l.execute(ctx, j, p, temp, r.log)
 	}
+	exit, exited := errors.AsType[*exec.ExitError](err)
 	switch {
 	case ctx.Err() != nil:
 		r.outcome, r.why = notRun, "the run was interrupted"
+	case j.maySkip && exited && exit.ExitCode() == skipCode:
+		text, _ := os.ReadFile(r.log)
+		r.outcome, r.why = skipped, lastLine(text)
 	case err != nil:
 		r.outcome, r.why = failed, err.Error()
 	case j.test == "":
@@ -143,6 +149,10 @@ func verdict(text []byte, test string) (outcome, string) {
 	if !found {
 		return failed, "it gave no verdict"
 	}
-	lines := strings.Split(strings.TrimSpace(string(before)), "\n")
-	return skipped, strings.TrimSpace(lines[len(lines)-1])
+	return skipped, lastLine(before)
+}
+
+func lastLine(text []byte) string {
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	return strings.TrimSpace(lines[len(lines)-1])
 }

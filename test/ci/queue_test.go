@@ -138,6 +138,18 @@ func TestOnlyAVerdictPassesATest(t *testing.T) {
 	}
 }
 
+func TestOnlyAJobThatMaySkipDoesSoByItsCode(t *testing.T) {
+	l := newLauncher(t.TempDir(), t.TempDir(), allowedCores())
+	run := func(script string, maySkip bool) result {
+		return l.run(t.Context(), &job{name: "a", maySkip: maySkip, argv: []string{"sh", "-c", script}}, place{pool: &pool{cores: allowedCores()}})
+	}
+	r := run("echo denied; echo no root; exit 77", true)
+	testkit.Equal(t, "outcome", r.outcome, skipped)
+	testkit.Equal(t, "reason", r.why, "no root")
+	testkit.Equal(t, "another code", run("exit 1", true).outcome, failed)
+	testkit.Equal(t, "another job", run("exit 77", false).outcome, failed)
+}
+
 func TestAJobLeavesNothingBehind(t *testing.T) {
 	l := newLauncher(t.TempDir(), t.TempDir(), allowedCores())
 	held, child, err := os.Pipe()
