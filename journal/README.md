@@ -323,6 +323,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [973](973-the-fields-words.md) The field's words, tests by subject, and one way to run a process
 - [991](991-the-check-by-a-newcomer.md) The check of the code and the manual by a newcomer
 - [995](995-packages-and-their-checks.md) Packages, an image and a chart, checked on throwaway machines
+- [1008](1008-the-check-of-installing.md) The check of the packages, the chart and their step in CI
 - [194](194-following-the-operations-page.md) Following the operations page on separate machines
 - [180](180-a-heat-map-of-a-million-tablets.md) A heat map of a million tablets
 - [181](181-an-event-is-a-log-line.md) An event is a log line
