@@ -110,9 +110,9 @@ func (a *arrival) deadlines() deadlines {
 
 func (b *batch) token() string { return b.calls[0].Authorization }
 
-// hold keeps a call until the reader has caught up, if it may turn out to be a small write.
+// hold keeps a call until the reader has caught up, since it may turn out to be a small write, or to have been cancelled.
 func (c *connection) hold(a arrival) bool {
-	if !a.method.merged || !a.Plain() || !c.caller.Known.Load() || a.Size() > maxHeldHeaderBytes {
+	if !c.caller.Known.Load() || a.Size() > maxHeldHeaderBytes {
 		return false
 	}
 	c.held = append(c.held, a)
@@ -126,6 +126,10 @@ func (c *connection) CaughtUp() {
 	}
 	silent := 0
 	c.held = slices.DeleteFunc(c.held, func(a arrival) bool {
+		if !a.method.merged || !a.Plain() {
+			c.serveAlone(a)
+			return true
+		}
 		request, isSilent := a.Whole()
 		if isSilent && silent < maxSilentCalls {
 			silent++

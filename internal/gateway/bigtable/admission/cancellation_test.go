@@ -54,13 +54,21 @@ func TestBugCancelledCallsAreReadSlowly(t *testing.T) {
 }
 
 func TestASmallWriteThatIsReadWithItsCancellationIsNotServed(t *testing.T) {
+	checkCancelledCallsAreNotServed(t, pb.Bigtable_PingAndWarm_FullMethodName)
+}
+
+func TestACallThatIsNeverMergedIsNotServedIfReadWithItsCancellation(t *testing.T) {
+	checkCancelledCallsAreNotServed(t)
+}
+
+func checkCancelledCallsAreNotServed(t *testing.T, mergedMethods ...string) {
 	synctest.Test(t, func(t *testing.T) {
 		var served atomic.Int32
 		l := bufconn.Listen(1 << 20)
 		s := NewServer(nil, func(context.Context, string) (*client.Client, error) { served.Add(1); return nil, nil }, metrics.NewCalls(nil, "gateway"))
 		defer s.Stop()
 		pb.RegisterBigtableServer(s, pinged{})
-		s.MergeCalls(func(*client.Client, []SmallWrite) []MergedWrite { return nil }, pb.Bigtable_PingAndWarm_FullMethodName)
+		s.MergeCalls(func(*client.Client, []SmallWrite) []MergedWrite { return nil }, mergedMethods...)
 		go func() { _ = s.Serve(t.Context(), l) }()
 		socket, err := l.Dial()
 		testkit.Check(t, err)
