@@ -13,11 +13,11 @@ var upgrading atomic.Bool
 
 // rollingUpgrade is the first fault of a cluster that the earlier program has founded. It follows docs/operating/operations.md.
 var rollingUpgrade = &fault{"rolling upgrade", stall, p(40, 45, 90), 0, func(b *blow) {
-	order := members("")
+	order, hadJournals := members(""), journaling() // From cluster version 4 on it has.
 	b.dice.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	for _, n := range order {
 		must(90, "safe-to-stop", n.id, "--wait", "5m")
-		if journaling() {
+		if !hadJournals && journaling() {
 			broken(90, "a storage node keeps a journal while %s has the earlier program", n)
 		}
 		end(syscall.SIGTERM, n)
