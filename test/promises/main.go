@@ -30,6 +30,8 @@ var (
 	parts       = flag.String("parts", "12", "the digits of the parts whose faults are dealt: some of 1 and 2, or some of 3 to 6")
 	secure      = flag.Bool("tls", false, "use TLS and a token, in parts 4 to 6")
 	offsite     = flag.Bool("offsite", false, "keep an off-site copy, and restore it")
+	bridges     = flag.Bool("bridges", false, "publish readings to MQTT bridges")
+	quotas      = flag.Bool("quotas", false, "keep filling a table to its size limit")
 	oldProgram  = flag.String("old", "", "the program of an earlier version, for part 4")
 	fromProgram = flag.String("from", "", "the program that founds the cluster, which is then upgraded under load")
 	rate        = flag.Int("rate", 20000, "readings a second of test/outside; 0 leaves it out")
@@ -83,7 +85,7 @@ func main() {
 	if watchCalm(12); upgrading.Load() {
 		strike(rollingUpgrade, *seed)
 	}
-	endOffsite := startOffsite()
+	endOffsite, endBridges, endQuota := startOffsite(), startBridges(), startQuota()
 
 	dice, round := rand.New(rand.NewPCG(*seed, 0)), chosen(faults, knownFaults, clockFaults, diskFaults, addressFaults, slices.Concat(relayFaults, journalFaults))
 	for until := now() + *length; len(round) > 0; {
@@ -100,6 +102,8 @@ func main() {
 	strike(faults[slices.IndexFunc(faults, func(f *fault) bool { return f.name == "power cut of all" })], 0)
 	endOutside()
 	endOffsite()
+	endBridges()
+	endQuota()
 	for _, f := range chosen(lastFaults, lastKnownFaults, lastClockFaults) {
 		if !toldToStop() {
 			auditAll()

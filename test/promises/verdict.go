@@ -34,6 +34,7 @@ var promises = map[int]string{
 	82: "relayed writes", 83: "a lost relay costs under 1 s", 84: "journals", 87: "a server that keeps stalling",
 	88: "reductions", 89: "the HTTP API", 90: "a rolling upgrade",
 	91: "a point has what was acknowledged", 92: "its rows are as they once were", 93: "the copy's age", 95: "a new site from the copy", 98: "carried log records",
+	85: "bridges", 101: "a table's size limit",
 }
 
 var ledger = struct {

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern"
+)
+
+// This file publishes readings to mosquitto through the faults. Two bridges share them, and each is killed about twice a minute.
+// Every reading is published as a draft, and then with its final value.
+const bridgedTable = "bridged"
+
+// startBridges returns a function that stops publishing, and demands every reading that the broker confirmed.
+func startBridges() (finish func()) {
+	if !*bridges {
+		return func() {}
+	}
+	sh(`cd %s; printf 'listener 1883 127.0.0.1\nallow_anonymous true\nmax_queued_messages 0\nset_tcp_nodelay true\n' >mosquitto.conf
+		mosquitto -c mosquitto.conf >%s/broker.log 2>&1 &`, *work, *outDir)
+	must(85, "table", "create", bridgedTable, "r", "--cut", "truck-2", "--cut", "truck-4", "--cut", "truck-6")
+	bridging, stopBridges := context.WithCancel(context.Background())
+	publishing, stopPublisher := context.WithCancel(context.Background())
+	var supervisors, publisher sync.WaitGroup
+	for _, share := range []int{1, 2} {
+		path := filepath.Join(*outDir, fmt.Sprint("bridge-", share, ".log"))
+		supervisors.Go(func() { superviseBridge(bridging, share, path) })
+		if !within(time.Minute, func() bool {
+			said, _ := os.ReadFile(path)
+			return strings.Contains(string(said), "writing what arrives")
+		}) {
+			giveUp("a bridge has not started: see %s", path)
+		}
+	}
+	published := map[string]bool{}
+	publisher.Go(func() {
+		for rest(publishing, 200*time.Millisecond) {
+			publishReadings(published)
+		}
+	})
+	return func() {
+		stopPublisher()
+		publisher.Wait()
+		var err error
+		if !within(time.Minute, func() bool { err = auditBridged(published); return err == nil }) {
+			broken(85, "a minute after the last message: %v", err)
+		}
+		count("audits of the bridges' table", 85)
+		stopBridges()
+		supervisors.Wait()
+	}
+}
+
+func superviseBridge(running context.Context, share int, path string) {
+	out, err := os.Create(path)
+	if err != nil {
+		giveUp("%v", err)
+	}
+	defer func() { _ = out.Close() }()
+	for rest(running, time.Second) {
+		life, cancel := context.WithTimeout(running, 5*time.Second+rand.N(50*time.Second))
+		cmd := exec.CommandContext(life, filepath.Join(*work, "tern"), "ingest", "mqtt", bridgedTable, "--broker", "tcp://127.0.0.1:1883",
+			"--topic", "fleet/{device}", "--key", "{device}#{id:text}", "--time", "time", "--time-unit", "ms", "--share", fmt.Sprint(share, "/2"))
+		cmd.Env = append(operatorsEnvironment(), "TERN_MASTERS="+joined(nodes[1:5], (*node).addr))
+		cmd.Stdout, cmd.Stderr = out, out
+		record("bridge ended", []any{share, text(cmd.Run())}) // One that starts in an outage may give up.
+		count("starts of bridges")
+		cancel()
+	}
+}
+
+func publishReadings(published map[string]bool) {
+	var messages strings.Builder
+	device, first := fmt.Sprint("truck-", rand.IntN(8)), len(published)
+	for id := first; id < first+20; id++ {
+		for _, value := range []string{"draft", "final"} {
+			fmt.Fprintf(&messages, `{"id": "%d", "time": %d, "v": "%s %s#%[1]d"}`+"\n", id, origin.UnixMilli()+int64(id), value, device)
+		}
+		published[fmt.Sprint(device, "#", id)] = true
+	}
+	sh(`printf %%s '%s' | mosquitto_pub -h 127.0.0.1 -t fleet/%s -q 1 -l`, messages.String(), device)
+	record("published", []any{device, first, len(published)})
+	count("batches of 20 readings published")
+}
+
+func auditBridged(published map[string]bool) error {
+	ctx, cancel := limited(patience)
+	defer cancel()
+	saw := map[string][]string{}
+	for row, err := range anyClient().Table(bridgedTable).Scan(ctx, tern.All()) {
+		if err != nil {
+			return err
+		}
+		for _, c := range row.Cells {
+			if string(c.Qualifier) == "v" {
+				saw[string(row.Key)] = append(saw[string(row.Key)], string(c.Value))
+			}
+		}
+	}
+	return judgeBridged(published, saw)
+}
+
+// judgeBridged takes the versions that each row has.
+func judgeBridged(published map[string]bool, saw map[string][]string) error {
+	for key := range published {
+		if got := saw[key]; len(got) != 1 || got[0] != "final "+key {
+			return fmt.Errorf("%s has %q; %d rows are there, of %d", key, got, len(saw), len(published))
+		}
+	}
+	if len(saw) > len(published) {
+		return fmt.Errorf("%d rows were never published", len(saw)-len(published))
+	}
+	return nil
+}
