@@ -40,6 +40,8 @@ type member struct {
 	boarding   []*delivery // In the next beat.
 	deliveries int         // Those, and the ones that have not been answered.
 	lastShares int
+
+	questions chan struct{} // Held, by sending, for each about a share.
 }
 
 // hear notes the end of a call to a member. The reading is zero if it failed.
@@ -69,7 +71,7 @@ func (r *Relay) cut() {
 	own := relaygroup.Of(r.Name, len(roster))
 	next.phase = relaygroup.Phase(own, roster)
 	for _, addr := range next.all[own] {
-		m := &member{addr: addr}
+		m := &member{addr: addr, questions: make(chan struct{}, maxQuestions)}
 		if i := slices.IndexFunc(r.group.members, func(m *member) bool { return m.addr == addr }); i >= 0 {
 			m = r.group.members[i]
 		}
