@@ -138,7 +138,7 @@ func (c *call) runRelayed() {
 
 	client.directory.KeepUp(relay.Addr)
 	request := wire.SharedWrite{Table: r.message.Table, Cells: r.message.Cells, Entries: r.message.Entries, Shares: r.shares}
-	outcomes, silent, err := client.callRelay(relay, &request, timeout)
+	outcomes, byDeputy, err := c.callRelay(&request, timeout)
 	failed := err != nil || len(*outcomes) != len(r.shares)
 	if failed {
 		outcomes = new(slices.Repeat(wire.ShareOutcomes{{Refused: err != nil && errs.KindOf(err).Refused()}}, len(r.shares)))
@@ -158,7 +158,7 @@ func (c *call) runRelayed() {
 		}
 		c.parts[i] = nil
 		outcome := (*outcomes)[i]
-		if p.via.lost, p.via.replaced = failed, silent; outcome.Logged.Position == 0 {
+		if p.via.lost, p.via.replaced = failed || byDeputy, byDeputy; outcome.Logged.Position == 0 {
 			client.relays.blame(p, outcome)
 		}
 		switch {

@@ -23,25 +23,65 @@ const (
 // suspicion is shared by the calls that a relay is late to answer.
 type suspicion struct {
 	calls     int           // Guarded by relays.mu.
-	confirmed chan struct{} // Closed once the deputy has become the group's relay.
+	confirmed chan struct{} // Closed once the deputy has become the group's relay, and the fields below are set.
+	deputy    *locate.Server
+	members   []wire.Member // The deputy's readings.
 }
 
-// callRelay reports whether it broke the call off, because the relay was found to be silent.
-func (c *Client) callRelay(relay *locate.Server, request *wire.SharedWrite, timeout time.Duration) (_ *wire.ShareOutcomes, silent bool, _ error) {
+// callRelay returns the relay's answer, or the deputy's if the relay has been found silent.
+func (c *call) callRelay(request *wire.SharedWrite, timeout time.Duration) (_ *wire.ShareOutcomes, byDeputy bool, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	var watch *time.Timer
+	var told chan wire.ShareOutcomes
 	if timeout > suspectAfter+silentAfter {
-		defer time.AfterFunc(suspectAfter, func() {
-			c.relays.awaitSilence(ctx, relay)
-			cancel()
-		}).Stop()
+		told = make(chan wire.ShareOutcomes, 1)
+		watch = time.AfterFunc(suspectAfter, func() {
+			outcomes := c.outcomesIfSilent(ctx, request)
+			if told <- outcomes; outcomes != nil {
+				cancel()
+			}
+		})
 	}
-	outcomes, err := wire.RelayWrite.Call(ctx, c.pool, relay.Addr, request)
-	return outcomes, err != nil && ctx.Err() == context.Canceled, err
+	answer, err := wire.RelayWrite.Call(ctx, c.queue.client.pool, c.queue.to.server.Addr, request)
+	if watch != nil && !watch.Stop() {
+		cancel()
+		if outcomes := <-told; outcomes != nil && err != nil {
+			return &outcomes, true, nil
+		}
+	}
+	return answer, false, err
 }
 
-// awaitSilence returns when a relay has been found silent and replaced, or ctx has ended.
-func (r *relays) awaitSilence(ctx context.Context, relay *locate.Server) {
+// outcomesIfSilent waits until the relay is found silent, and asks the deputy about the call's shares. It returns nil unless that
+// lets some write go on. A relay that is only slow then answers for all its shares at once, where the deputy needs a call for each.
+func (c *call) outcomesIfSilent(ctx context.Context, request *wire.SharedWrite) wire.ShareOutcomes {
+	s := c.queue.client.relays.awaitSilence(ctx, c.queue.to.server)
+	if s == nil || !c.holdsForSomeWrite(func(i int) bool { return reaches(s.members, c.parts[i].server.Addr) }) {
+		return nil
+	}
+	outcomes := make(wire.ShareOutcomes, len(request.Shares))
+	if c.queue.client.askDeputy(s.deputy, request, outcomes); !c.holdsForSomeWrite(func(i int) bool { return outcomes[i].Known() }) {
+		return nil
+	}
+	return outcomes
+}
+
+// holdsForSomeWrite reports whether all the parts that some write has in the call pass a test.
+func (c *call) holdsForSomeWrite(test func(part int) bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	failed := map[*write]bool{}
+	for i, p := range c.parts {
+		if p != nil && !test(i) {
+			failed[p.write] = true
+		}
+	}
+	return slices.ContainsFunc(c.parts, func(p *part) bool { return p != nil && !failed[p.write] })
+}
+
+// awaitSilence returns when a relay has been found silent and replaced, or nil when ctx has ended.
+func (r *relays) awaitSilence(ctx context.Context, relay *locate.Server) (confirmed *suspicion) {
 	r.mu.Lock()
 	s := r.suspicions[relay]
 	if s == nil {
@@ -56,11 +96,13 @@ func (r *relays) awaitSilence(ctx context.Context, relay *locate.Server) {
 	r.mu.Unlock()
 	select {
 	case <-s.confirmed:
+		confirmed = s
 	case <-ctx.Done():
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s.calls--
+	return confirmed
 }
 
 // examine asks the deputy for its readings every silentAfter, while any call waits. The first question only has it call the relay.
@@ -77,6 +119,7 @@ func (r *relays) examine(relay *locate.Server, s *suspicion) {
 			asking = err == nil && time.Since(began) <= promptRead
 			if asking && !first && !reaches(*members, relay.Addr) && r.install(g, deputy, *members) {
 				r.endSuspicion(relay, true)
+				s.deputy, s.members = r.client.directory.ServerAt(deputy), *members
 				close(s.confirmed)
 				return
 			}

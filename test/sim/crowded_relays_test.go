@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/cluster/relaygroup"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -129,11 +130,16 @@ func TestInALargeClusterAWideWriteSoonLearnsWhyItIsRefused(t *testing.T) {
 // relieveRelay leaves the group's relay with no row of notes, and with the writer's next writes.
 func (st *largeStage) relieveRelay() *node {
 	st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("A"), st.owners[0].Name))
+	st.settleWriter()
+	return st.relays[0]
+}
+
+// settleWriter leaves the writer with the group's first relay, and with the places of all rows.
+func (st *largeStage) settleWriter() {
 	for range 3 {
 		st.must(st.writeAll("f", "first"))
 		time.Sleep(2 * time.Second)
 	}
-	return st.relays[0]
 }
 
 func TestInALargeClusterASilentRelayCostsLessThanASecond(t *testing.T) {
@@ -199,5 +205,76 @@ func TestInALargeClusterWritersKeepARelayWhoseMachineIsSlow(t *testing.T) {
 			t.Errorf("the write took %v", calls)
 		}
 		st.expectAll("second")
+	})
+}
+
+func TestInALargeClusterASlowRelayMayStillAnswerWhatItsDeputyCannot(t *testing.T) {
+	for name, ownsARow := range map[string]bool{"the deputy is swamped": false, "the relay owns a row": true} {
+		t.Run(name, func(t *testing.T) {
+			onLargeStage(t, func(st *largeStage) {
+				slow, questions := st.relays[0], 0
+				if st.settleWriter(); !ownsARow {
+					slow, questions = st.relieveRelay(), 1
+				}
+				defer st.slowMessages(slow, 1500*time.Millisecond, string(wire.RelayWrite))()
+				defer st.slowMessages(st.relays[1], time.Second, string(wire.AskOutcome))()
+				defer st.always(world.Tardy, func(s world.Step) bool {
+					return s.Begins && step(st.relays[1].Host, string(relay.Deliver), slow.Host)(s)
+				})()
+				calls := st.callsOf(func() { st.must(st.writeAll("f", "second")) })
+				if calls[string(wire.RelayWrite)] != 1 || calls[string(wire.RelayOutcomes)] > questions || calls[string(wire.Write)] > 0 {
+					t.Errorf("the write took %v", calls)
+				}
+				st.expectAll("second")
+			})
+		})
+	}
+}
+
+func TestInALargeClusterAWriteThatLeavesASilentRelayUndoesNoLaterOne(t *testing.T) {
+	for name, delivered := range map[string]bool{"before its deliveries": false, "after them": true} {
+		t.Run(name, func(t *testing.T) {
+			onLargeStage(t, func(st *largeStage) {
+				silent, ended := st.relieveRelay(), make(chan error, 1)
+				at := step(st.host, string(wire.RelayWrite), silent.Host)
+				if delivered {
+					at = step(silent.Host, string(wire.RelayWrite), st.host)
+				}
+				cut := st.before(at, func() func() {
+					return st.Cut(hostsOf(silent), append(hostsOf(st.servers...), st.host))
+				})
+				go func() { ended <- st.writeAll("f", "old") }()
+				st.await(cut)
+				overwrite := func() {
+					for i := range st.servers {
+						st.must(st.admin.Table(notes).Apply(st.within(serviceLimit), []byte{byte('A' + i)}, tern.Put("f", nil, 1000, []byte("new"))))
+					}
+				}
+				if delivered {
+					overwrite()
+				}
+				if st.must(<-ended); !delivered {
+					overwrite()
+				}
+				cut.end()
+				time.Sleep(time.Second)
+				st.expectAll("new")
+			})
+		})
+	}
+}
+
+func TestBugASilentRelayAndDeputyStallALargeClustersWrites(t *testing.T) {
+	if testkit.KnownBug(t, 193) {
+		return
+	}
+	onLargeStage(t, func(st *largeStage) {
+		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("B"), st.owners[0].Name))
+		defer st.relieveRelay().Pause()()
+		defer st.relays[1].Pause()()
+		began := time.Now()
+		if st.must(st.writeAll("f", "second")); time.Since(began) >= time.Second {
+			t.Errorf("the write took %v", time.Since(began))
+		}
 	})
 }
