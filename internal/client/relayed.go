@@ -139,7 +139,8 @@ func (c *call) runRelayed() {
 	client.directory.KeepUp(relay.Addr)
 	request := wire.SharedWrite{Table: r.message.Table, Cells: r.message.Cells, Entries: r.message.Entries, Shares: r.shares}
 	outcomes, byDeputy, err := c.callRelay(&request, timeout)
-	failed := err != nil || len(*outcomes) != len(r.shares)
+	busy := errs.Is(err, errs.Busy) // Such as for the token's limit, which holds at the deputy too.
+	failed := !busy && (err != nil || len(*outcomes) != len(r.shares))
 	if failed {
 		outcomes = new(slices.Repeat(wire.ShareOutcomes{{Refused: err != nil && errs.KindOf(err).Refused()}}, len(r.shares)))
 		if deputy := client.relays.replace(relay, owner); deputy != nil && !(*outcomes)[0].Refused {
@@ -156,7 +157,10 @@ func (c *call) runRelayed() {
 		if p == nil {
 			continue
 		}
-		c.parts[i] = nil
+		if c.parts[i] = nil; busy {
+			p.turnAway(err)
+			continue
+		}
 		outcome := (*outcomes)[i]
 		if p.via.lost, p.via.replaced = failed || byDeputy, byDeputy; outcome.Logged.Position == 0 {
 			client.relays.blame(p, outcome)
@@ -175,6 +179,14 @@ func (c *call) runRelayed() {
 	for w, parts := range unknown {
 		go client.inquireThroughRelay(w.ctx, parts)
 	}
+}
+
+// turnAway returns a part for which its relay was too busy. A very wide write waits, and any other goes direct.
+func (p *part) turnAway(busy error) {
+	if !p.via.insists {
+		busy = errNotRelayed
+	}
+	p.finish(nil, busy)
 }
 
 // askDeputy fills in what the owners tell another relay of a write's shares.

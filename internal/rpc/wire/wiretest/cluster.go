@@ -53,6 +53,8 @@ type Cluster struct {
 	Forward func(addr string) string
 	// Locating runs before each look-up in the catalog.
 	Locating func()
+	// RelayRefusal, if set, makes Servers a group, whose relays refuse every write with it.
+	RelayRefusal error
 	// An answer is cut into chunks of so many cells, and ends after so many rows.
 	ChunkCells, AnswerRows int
 
@@ -268,6 +270,7 @@ func (c *Cluster) server(addr string) *rpc.Server {
 	handle(c, s, addr, wire.DropRows, func(*wire.DropRowsRequest) (*wire.DropRowsReply, error) { return nil, c.applied(addr) })
 	handle(c, s, addr, wire.ConfirmRecovery, func(*rpc.None) (*rpc.None, error) { return nil, c.applied(addr) })
 	late.Ask.Handle(s, func(context.Context, *rpc.None) (*late.ClockSample, error) { return &late.ClockSample{BootID: 1}, nil }) // It checks no terms.
+	c.handleRelaying(s, addr)
 	wire.Read.Handle(s, func(_ context.Context, r *wire.ReadRequest, peer *rpc.Peer) error { return c.read(addr, r, peer) })
 	return s
 }
