@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -37,8 +38,9 @@ func (tr *trial) callsOf(job func()) map[string]int {
 	stop := tr.tallyRelaying(&calls)
 	job()
 	stop()
-	calls.add("", 0)
-	return calls.counts
+	calls.mu.Lock() // A message that has been held up may yet be counted.
+	defer calls.mu.Unlock()
+	return maps.Clone(calls.counts)
 }
 
 func TestSchedulesThroughRelays(t *testing.T) {
