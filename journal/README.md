@@ -225,6 +225,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [943](943-two-thousand-writers-and-one-slow-machine.md) Two thousand writers and one slow machine
 - [944](944-a-cold-start-of-a-thousand-nodes.md) A cold start of a thousand nodes
 - [945](945-the-sizing-model-with-relays.md) The sizing model with relays
+- [1022](1022-short-runs-overstate-an-idle-server.md) Short runs overstate an idle server
 - [781](781-record-of-runs-up-to-82e4e8d6.md) Benchmark runs up to 82e4e8d6
 - [785](785-a-benchmark-with-many-writers.md) A benchmark with many writers
 
@@ -363,6 +364,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [797](797-the-check-of-backups-under-wrong-clocks.md) The check of backups under wrong clocks: two restores that returned expired cells, and an early deletion
 - [793](793-the-check-of-time.md) The check of time: old records, trust in NTP, a server behind a relay, and the limits
 - [987](987-the-check-of-carried-logs-and-quotas.md) The check of carried logs, quotas and the fast paths
+- [1021](1021-the-check-of-the-deputy.md) The check of the deputy: a slow relay still caused a storm of questions
 - [795](795-the-check-of-the-upgrade.md) The check of the upgrade: an address that changes hands, damaged labels, and why B68 is no limit
 - [794](794-the-check-of-unconfirmed-folders.md) The check of unconfirmed folders: seals, open segments, folders that nodes go back to, and orderly stops
 - [798](798-the-check-by-a-second-reader.md) The check by a second reader: changed tests, a silent witness on an empty folder, and B148 at the upgrade
