@@ -5,13 +5,17 @@ import "math"
 // CPU seconds of servers and storage nodes together, by least squares over the runs
 // of bench/results/unit-costs.jsonl that are marked as fitted.
 const (
-	cpuPerServerSecond = 47900e-6 // With its 2,000 tablets, and its share of the storage nodes.
+	cpuPerServerSecond = 47900e-6 - cpuSettling // With its 2,000 tablets, and its share of the storage nodes.
 	cpuPerRow          = 1.73e-6
 	cpuPerShare        = 6.48e-6 // The rows of one batch for one server.
 	cpuPerRelayCall    = 63.2e-6
 	cpuPerDelivery     = 329e-6 // A relay's call to a server, with its log record and its share of the syncs.
 	cpuPerScan         = 727e-6
 )
+
+// cpuSettling is what a server takes more in the fitted runs, which are the first 8 s after every tablet's first flush,
+// than in runs of 30 s. It is the least of three pairs of runs, of 30 and 60 servers: see journal/1022.
+const cpuSettling = 3620e-6
 
 // Unit sizes: docs/operating/sizing.md says where each is from.
 const (
