@@ -176,7 +176,9 @@ func TestLargeRecordsAmongJournaledOnesOutlastAPowerCut(t *testing.T) {
 func TestAnIdleNodeHasNoJournal(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		var told acknowledgedRows
-		st.writeThroughJournals(&told)()
+		stop := st.writeThroughJournals(&told)
+		time.Sleep(300 * time.Millisecond) // So that some rows rest on a journal at every node.
+		stop()
 		time.Sleep(25 * time.Second)
 		for _, n := range st.stores {
 			if names := namesOn(n); slices.ContainsFunc(names, isJournal) {
