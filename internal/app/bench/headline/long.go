@@ -1,6 +1,7 @@
 package headline
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -27,7 +28,7 @@ func (o *options) maxAge() time.Duration {
 	if !o.long {
 		return 0
 	}
-	return scenario.Duration(o.seconds / 3).Truncate(time.Millisecond)
+	return scenario.Duration(cmp.Or(o.expiry, o.seconds/3)).Truncate(time.Millisecond)
 }
 
 func (r *run) setExpiry(ctx context.Context) error {

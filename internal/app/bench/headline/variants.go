@@ -34,6 +34,7 @@ const (
 type variants struct {
 	messy, writesOnly                               bool
 	cold, manyTablets, manyDevices, unbatched, long bool
+	expiry                                          float64
 	disturb                                         string
 	schema                                          string
 	steps                                           []int64
@@ -48,6 +49,7 @@ func (v *variants) addVariantFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&v.manyDevices, "many-devices", false, "--writes-only, from 40 million devices")
 	flags.BoolVar(&v.unbatched, "unbatched", false, "one reading a call from 1,000 callers, 100,000 a second; then lone writes")
 	flags.BoolVar(&v.long, "long", false, "30 minutes at 500,000 a second, with cells that expire after a third of the run")
+	flags.Float64Var(&v.expiry, "expiry", 0, "with --long, the seconds after which cells expire instead")
 	flags.StringVar(&v.disturb, "disturb", "", "what happens in the second half of the steady phase: "+strings.Join(disturbances, ", "))
 	flags.Int64SliceVar(&v.steps, "steps", nil, "rates to run in turn on one fill, for --seconds each, in place of --rate")
 }
@@ -89,6 +91,8 @@ func (o *options) checkVariants() error {
 		return errors.New("--disturb needs a fill, and one fixed --rate for some --seconds")
 	case o.disturb == killServer && o.api != scenario.NativeAPI:
 		return errors.New("--disturb kill-server needs --api native")
+	case o.expiry != 0 && !(o.long && o.expiry >= 1 && o.expiry <= o.seconds):
+		return errors.New("--expiry needs --long, and must be from 1 to --seconds")
 	case o.long && (stepped || o.cold || o.writesOnly || !scheduled):
 		return errors.New("--long needs one fixed --rate for some --seconds, and cannot be --cold or --writes-only")
 	case o.cold && (o.writesOnly || strings.Contains(strings.Join(o.ServerFlags, " "), "--cache-bytes")):
