@@ -41,6 +41,7 @@ var (
 	fleetFlags  = flag.String("fleet", "", "more flags for tern bench fleet")
 	serverFlags = flag.String("server-flags", "", "more flags for each table server")
 	serverCPUs  = flag.String("server-cpus", "", "the cores of the nodes")
+	nodesDir    = flag.String("dir", "", "where the nodes keep their data (default: $TMPDIR, which has the bucket)")
 )
 
 const day = 24 * time.Hour
@@ -71,7 +72,9 @@ func farBucket(b *testing.B) *s3test.Server {
 
 // up starts a cluster, from a copy unless that URL is empty.
 func up(b *testing.B, servers int, from string) *site {
-	o := local.Options{Binary: testkit.Program(b), Dir: b.TempDir(), Servers: servers, CPUs: *serverCPUs, ServerArgs: strings.Fields(*serverFlags)}
+	dir := must(os.MkdirTemp(*nodesDir, "site"))
+	b.Cleanup(func() { testkit.Check(b, os.RemoveAll(dir)) })
+	o := local.Options{Binary: testkit.Program(b), Dir: dir, Servers: servers, CPUs: *serverCPUs, ServerArgs: strings.Fields(*serverFlags)}
 	o.From.URL = from
 	s := &site{Cluster: must(local.Start(b.Context(), o)), b: b}
 	b.Cleanup(s.Stop)
@@ -285,29 +288,52 @@ func runFleet(b *testing.B, every time.Duration, hangs bool) {
 		printed, err = exec.Command(testkit.Program(b), args...).CombinedOutput()
 		done <- err
 	}()
-	var oldest, mostLog float64
+	var all, minute peaks
+	minutes := time.Tick(time.Minute)
 	for running := true; running; {
 		select {
 		case err := <-done:
 			if running = false; err != nil {
 				b.Fatalf("%v: %s", err, printed)
 			}
+		case <-minutes:
+			b.Logf("at most %.1f s old, with %.0f MB of log; the bucket has %s", minute.age, minute.log/1e6, contents(bucket))
+			minute = peaks{}
 		case <-time.After(250 * time.Millisecond):
 		}
+		now := peaks{log: s.logOnDisk()}
 		if age := must(s.OffsiteStatus(b.Context())).AgeS; age != nil {
-			oldest = max(oldest, *age)
+			now.age = *age
 		}
-		mostLog = max(mostLog, s.logOnDisk())
+		all.raise(now)
+		minute.raise(now)
 	}
 	lines := strings.Split(strings.TrimSpace(string(printed)), "\n")
+	if testing.Verbose() {
+		b.Logf("%s", printed)
+	}
 	var result map[string]any
 	testkit.Check(b, json.Unmarshal([]byte(lines[len(lines)-1]), &result))
 	for _, key := range []string{"readings_per_s", "cpu_s_per_million", "batch_p99_ms", "scan_p99_ms"} {
 		figure, _ := result[key].(float64)
 		b.ReportMetric(figure, key)
 	}
-	b.ReportMetric(oldest, "most-age-s")
-	b.ReportMetric(mostLog/1e6, "most-log-MB")
+	b.ReportMetric(all.age, "most-age-s")
+	b.ReportMetric(all.log/1e6, "most-log-MB")
+}
+
+// peaks are the greatest age of the copy, in seconds, and the most bytes of log.
+type peaks struct{ age, log float64 }
+
+func (p *peaks) raise(to peaks) { p.age, p.log = max(p.age, to.age), max(p.log, to.log) }
+
+func contents(bucket *s3test.Server) string {
+	var bytes int64
+	objects := bucket.Files("")
+	for _, size := range objects {
+		bytes += size
+	}
+	return fmt.Sprintf("%d MB in %d objects", bytes/1e6, len(objects))
 }
 
 // logOnDisk returns the bytes of log on one storage node.
