@@ -56,7 +56,7 @@ func TestFleetOnAGivenCluster(t *testing.T) {
 }
 
 func TestBadFlagsFailWithJSON(t *testing.T) {
-	for _, flags := range []string{"--api thrift", "--devices 0", "--rate -1", "--seconds NaN", "--client-cpus x", "--disturb x", "--steps 5"} {
+	for _, flags := range []string{"--api thrift", "--devices 0", "--rate -1", "--seconds NaN", "--client-cpus x", "--disturb x", "--steps 5", "--expiry 5"} {
 		out, err := tern(t, tinyFleet+" "+flags).Output()
 		result := lastLine(t, string(out))
 		if message, _ := result["error"].(string); err == nil || result["ok"] != false || !strings.Contains(message, strings.Fields(flags)[0]) {
