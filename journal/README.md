@@ -544,6 +544,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [695](695-b195-a-relay-offers-an-owner-that-is-too-slow.md) B195: a relay offers an owner that is too slow for any share
 - [696](696-b196-a-node-that-ran-on-was-doubted.md) B196: a storage node that ran on was doubted after a slow restart of etcd
 - [697](697-b197-cancelled-reads-kept-a-connection-behind.md) B197: cancelled reads kept a gateway's connection ever further behind
+- [698](698-b198-a-lost-offsite-log-cannot-be-given-up.md) B198: a lost object of off-site log cannot be given up
 - [681](681-b181-commands-judge-expiry-by-their-own-clock.md) B181: commands judge expiry by their own clock
 - [682](682-b182-a-journal-is-dropped-while-a-segment-and-its-mark-are-away.md) B182: a journal is dropped while a segment and its mark are moved away
 - [684](684-b184-gaps-in-the-replay-of-a-journal.md) B184: six gaps in the replay of a journal, and the end of B183

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/cluster/offsite"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -191,5 +192,51 @@ func TestMastersThatHaveRestartedAreNotTakenForAClone(t *testing.T) {
 			s.eventually(serviceLimit, func(ctx context.Context) error { _, err := s.admin.OffsiteStatus(ctx); return err })
 			s.syncCopy()
 		}
+	})
+}
+
+// foundWithoutLogs loses the site, and founds another from a copy that has lost its log. It returns once the restore has said so.
+func (s *sites) foundWithoutLogs() (site *trial, point tern.OffsitePoint, lost map[string][]byte) {
+	s.recorded.writeAll(s.trial)
+	s.must(s.admin.Flush(s.within(serviceLimit), recordedTable))
+	s.syncCopy()
+	s.recorded.writeAll(s.trial)
+	point = s.syncCopy()
+	s.destroy()
+	lost = s.bucket.Objects(s.url + "/logs")
+	for name := range lost {
+		s.bucket.Set(name, nil)
+	}
+	site = s.found(s.bucket, offsite.Choice{URL: s.url}, 0)
+	if damage := site.awaitRestore(); damage == nil {
+		s.t.Fatal("the tables were served without their log")
+	}
+	return site, point, lost
+}
+
+func TestARestoreGoesOnOnceItsLostLogIsPutBack(t *testing.T) {
+	t.Parallel()
+	simulateSites(t, calm(), onRequest, func(s *sites) {
+		site, point, lost := s.foundWithoutLogs()
+		for name, data := range lost {
+			s.bucket.Set(name, data)
+		}
+		site.eventually(repairLimit, func(context.Context) error { return site.awaitRestore() })
+		s.recorded.require(site, recordedTable, point)
+	})
+}
+
+func TestBugALostOffsiteLogCannotBeGivenUp(t *testing.T) {
+	if testkit.KnownBug(t, 198) {
+		return
+	}
+	simulateSites(t, calm(), onRequest, func(s *sites) {
+		site, _, _ := s.foundWithoutLogs()
+		site.eventually(serviceLimit, func(ctx context.Context) error {
+			for _, server := range site.servers {
+				_ = site.admin.AcceptLoss(ctx, server.Name) // Not each has such tablets.
+			}
+			return site.awaitRestore()
+		})
 	})
 }
