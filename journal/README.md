@@ -226,6 +226,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [944](944-a-cold-start-of-a-thousand-nodes.md) A cold start of a thousand nodes
 - [945](945-the-sizing-model-with-relays.md) The sizing model with relays
 - [1022](1022-short-runs-overstate-an-idle-server.md) Short runs overstate an idle server
+- [1023](1023-record-of-the-wide-clusters-targets.md) The targets of a wide cluster: what is met, and what is not
 - [781](781-record-of-runs-up-to-82e4e8d6.md) Benchmark runs up to 82e4e8d6
 - [785](785-a-benchmark-with-many-writers.md) A benchmark with many writers
 
