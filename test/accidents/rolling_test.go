@@ -24,8 +24,8 @@ func journalsOf(c *cluster) []string {
 	return found
 }
 
-// mustReachVersion4 returns once the version has risen, and the load's writes go through a journal on so many storage nodes.
-func mustReachVersion4(c *cluster, stores int) {
+// mustReachThisVersion returns once the version has risen, and the load's writes go through a journal on so many storage nodes.
+func mustReachThisVersion(c *cluster, stores int) {
 	c.t.Helper()
 	c.must("raising the version", c.within(timeout, func() error {
 		if !slices.ContainsFunc(c.members, func(node string) bool { return strings.Contains(c.log(node), "raised the cluster's version") }) {
@@ -67,10 +67,11 @@ func mustCount(c *cluster, metric string) {
 // The load's client is this program's, so it also meets servers that lack the calls of version 4.
 func TestVersion3RollsToThisProgramUnderLoad(t *testing.T) {
 	t.Parallel()
-	earlier, current := testkit.EarlierProgram(t, testkit.RollingCommit), currentBinary(t)
+	earlier, current := testkit.EarlierProgram(t, testkit.Version3Commit), currentBinary(t)
 	c := newCluster(t, setup{masters: 3, servers: 2, binary: earlier})
 	c.fill("t")
 	load, relayed := c.startLoad("busy"), c.startRelayedLoad("wide")
+	expiry := c.watchExpiry()
 	restart := func(program string, end func(...string), nodes ...string) {
 		for _, node := range nodes {
 			end(node)
@@ -91,9 +92,10 @@ func TestVersion3RollsToThisProgramUnderLoad(t *testing.T) {
 	mustCount(c, "tern_relay_rows_total")
 	restart(earlier, c.crash, "store1", c.members[last])
 	restart(current, c.crash, "store1", c.members[last], c.members[0])
-	mustReachVersion4(c, 3)
+	mustReachThisVersion(c, 3)
 	mustCount(c, "tern_relay_carried_records_total")
 	c.mustServe()
+	expiry.stop()
 
 	c.binary = current
 	c.crash(c.members...)
@@ -103,16 +105,47 @@ func TestVersion3RollsToThisProgramUnderLoad(t *testing.T) {
 	c.mustSurvive()
 }
 
+// Each program leads servers of both, and tablets move both ways between them.
+func TestVersion4RollsToThisProgramWhileCellsExpire(t *testing.T) {
+	t.Parallel()
+	earlier, current := testkit.EarlierProgram(t, testkit.Version4Commit), currentBinary(t)
+	c := newCluster(t, setup{masters: 1, servers: 2, binary: earlier})
+	c.fill("t")
+	load, relayed, expiry := c.startLoad("busy"), c.startRelayedLoad("wide"), c.watchExpiry()
+	restart := func(program string, end func(...string), nodes ...string) {
+		for _, node := range nodes {
+			end(node)
+			c.binary = program
+			c.start(node)
+			c.binary = earlier // Its commands keep working.
+			c.mustServe()
+			load.mustProgress()
+			relayed.mustProgress()
+			expiry.mustProgress()
+		}
+	}
+	restart(current, c.stop, "server1", "store1", "master1", "server2")
+	restart(earlier, c.crash, "server1")
+	restart(earlier, c.stop, "server2", "master1")
+	restart(current, c.stop, "master1", "store2", "server1", "store3", "server2")
+	mustReachThisVersion(c, 3)
+	expiry.stop()
+	load.stop()
+	relayed.stop()
+	c.binary = current
+	c.mustSurvive()
+}
+
 func TestLogsThatACrashOfVersion3LeftUnsealedAreRecovered(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, setup{masters: 3, servers: 2, binary: testkit.EarlierProgram(t, testkit.RollingCommit)})
+	c := newCluster(t, setup{masters: 3, servers: 2, binary: testkit.EarlierProgram(t, testkit.Version3Commit)})
 	c.fill("t")
 	load := c.startLoad("busy")
 	c.crash(c.members...)
 	c.binary = currentBinary(t)
 	c.start(c.members...)
 	load.mustProgress()
-	mustReachVersion4(c, 3)
+	mustReachThisVersion(c, 3)
 	load.stop()
 	c.mustSurvive()
 }
@@ -120,7 +153,7 @@ func TestLogsThatACrashOfVersion3LeftUnsealedAreRecovered(t *testing.T) {
 // The version does not wait for a node that is lost. If that was only frozen, it must not be sent what it would misread.
 func TestAStorageNodeOfVersion3ThatSleptThroughTheRollKeepsSoundCopies(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, setup{masters: 1, servers: 1, binary: testkit.EarlierProgram(t, testkit.RollingCommit)})
+	c := newCluster(t, setup{masters: 1, servers: 1, binary: testkit.EarlierProgram(t, testkit.Version3Commit)})
 	load := c.startLoad("busy")
 	c.binary = currentBinary(t)
 	c.restart("master1") // A node that sleeps through this reads the cluster's version when it wakes.
@@ -132,7 +165,7 @@ func TestAStorageNodeOfVersion3ThatSleptThroughTheRollKeepsSoundCopies(t *testin
 		c.restart(node)
 		load.mustProgress()
 	}
-	mustReachVersion4(c, 2)
+	mustReachThisVersion(c, 2)
 	segments := func() []string {
 		found, _ := filepath.Glob(filepath.Join(c.dir("store3"), "data", "*.mark0")) // Repairs write no mark.
 		return found

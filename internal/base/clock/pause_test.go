@@ -124,7 +124,7 @@ func TestAPauseDelaysOnlyItsOwnCellsAndRevivesNone(t *testing.T) {
 	for _, age := range []time.Duration{time.Second, 3 * time.Second, time.Minute} {
 		var last int64
 		for run := int64(90e6); run < 200e6; run += 1e5 {
-			r := Record{Run: run, Heard: run, StrictFrom: 1}
+			r := Record{Run: run, Heard: run, StrictFrom: 1, VouchedFrom: 1}
 			if run >= pause.Run {
 				r.Steps = []Step{pause}
 			}

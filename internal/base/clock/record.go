@@ -33,8 +33,11 @@ type Record struct {
 	Term int64
 	// WaitUntil is a run count before which servers choose no timestamp. After an outage, it gives the clocks time to be read.
 	WaitUntil int64 `cbor:",omitempty"`
-	// StrictFrom, unless it is zero, is the run count since which any silence holds expiry, and cells get the Margin. Cluster version 3 lacks it.
+	// StrictFrom, unless it is zero, is the run count since which a short silence holds age limits of over MaxOffset. Cluster version 3 lacks it.
 	StrictFrom int64 `cbor:",omitempty"`
+	// VouchedFrom, unless it is zero, is that since which any silence holds every age limit, and cells get the Margin. It is from cluster version 5.
+	// Until then every program must give a record the same cutoffs, since a tablet may move between them.
+	VouchedFrom int64 `cbor:",omitempty"`
 	History
 }
 
@@ -69,7 +72,7 @@ type Step struct {
 	Run, Heard int64
 	Offset     int64 // From then on.
 	Since, By  int64 `json:",omitzero" cbor:",omitempty"` // Only of a Pause.
-	Until      int64 `json:",omitzero" cbor:",omitempty"` // Likewise. Zero stands for Run.
+	Until      int64 `json:",omitzero" cbor:",omitempty"` // Likewise, from cluster version 5. Zero stands for Run.
 	After      int64 `json:",omitzero" cbor:",omitempty"` // Likewise: the Run of the record before.
 }
 
@@ -104,13 +107,15 @@ func (r *Record) Time() int64 { return r.Run + r.Offset() }
 // Due returns the time by which cells expire if there is no lag.
 func (r *Record) Due() int64 { return r.lessMargin(r.Run) + r.Offset() }
 
-// lessMargin takes the Margin off a run count. The result stands still at StrictFrom, so no cell returns there.
+// lessMargin takes the Margin off a run count. The result stands still at VouchedFrom, so no cell returns there.
 func (r *Record) lessMargin(run int64) int64 {
-	if r.StrictFrom == 0 {
+	if !r.vouchedAt(run) {
 		return run
 	}
-	return max(run-Margin.Microseconds(), min(run, r.StrictFrom))
+	return max(run-Margin.Microseconds(), r.VouchedFrom)
 }
+
+func (r *Record) vouchedAt(run int64) bool { return r.VouchedFrom != 0 && run >= r.VouchedFrom }
 
 // Cutoff returns the timestamp before which cells with an age limit have expired.
 // From one record to the next it goes back only at a step that lowers the offset, or at Expire: see Highest.
@@ -130,7 +135,10 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 			from = min(from, r.heldAt(s.Heard, age))
 		}
 		if s.Kind == Pause && s.until() >= start {
-			expired := min(r.lessMargin(cmp.Or(s.After, s.Run))-age.Microseconds(), r.heldAt(s.Heard, age)) // Before the step, and so for good.
+			expired := r.lessMargin(cmp.Or(s.After, s.Run)) - age.Microseconds() // Before the step, and so for good.
+			if r.vouchedAt(s.Run) {
+				expired = min(expired, r.heldAt(s.Heard, age))
+			}
 			from = min(from, max(start-s.By, s.Since, expired))
 		}
 	}
@@ -160,17 +168,20 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 // heldAt returns the run count at which expiry stops for a server that last had the time at heard. After a pause it chooses no earlier timestamp.
 func (r *Record) heldAt(heard int64, age time.Duration) int64 {
 	lenient := heard + max(MaxSilence-age, 0).Microseconds()
-	if r.StrictFrom == 0 {
-		return lenient
+	switch {
+	case r.vouchedAt(heard), r.VouchedFrom != 0 && age <= MaxOffset:
+		return min(lenient, max(heard-step, r.VouchedFrom)) // Timestamps are rounded down.
+	case r.StrictFrom != 0 && age > MaxOffset: // A slow poll sets a server of cluster version 4 back.
+		return min(lenient, max(heard-MaxDelay.Microseconds(), r.StrictFrom))
 	}
-	return min(lenient, max(heard-step, r.StrictFrom)) // Timestamps are rounded down.
+	return lenient
 }
 
 // Highest returns the highest Cutoff of any record since one that had so many steps.
 func (r *Record) Highest(age time.Duration, steps int) int64 {
 	highest := r.Cutoff(age)
 	for i := steps; i < len(r.Steps); i++ {
-		before := Record{Run: r.Steps[i].Run, Heard: r.Steps[i].Heard, StrictFrom: r.StrictFrom, History: History{r.Steps[:i], r.Leaps}}
+		before := Record{Run: r.Steps[i].Run, Heard: r.Steps[i].Heard, StrictFrom: r.StrictFrom, VouchedFrom: r.VouchedFrom, History: History{r.Steps[:i], r.Leaps}}
 		if r.Steps[i].Offset < before.Offset() || r.Steps[i].Kind == Expire {
 			highest = max(highest, before.Cutoff(age))
 		}

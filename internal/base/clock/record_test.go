@@ -43,16 +43,17 @@ func TestHighestIsTheHighestCutoffOfAnyHistory(t *testing.T) {
 		r := Record{Run: 1e6 * s, Heard: 1e6 * s, History: History{Leaps: []Leap{{From: 1e6*s - 50*s, To: 1e6*s - 40*s, By: 30 * s}}}}
 		kinds := []StepKind{Move, Move, Known, Known, Silence, Expire}
 		if seed >= 300 {
-			r.StrictFrom, kinds = r.Run, append(kinds, Pause, Pause)
+			r.StrictFrom, r.VouchedFrom, kinds = r.Run, r.Run, append(kinds, Pause, Pause)
 		}
 		highest := r.Cutoff(age)
 		for range 200 {
 			r.Run += 1 + random.Int64N(5*s)
 			highest = max(highest, r.Cutoff(age))
 			step := Step{Kind: kinds[random.IntN(len(kinds))], Run: r.Run, Heard: r.Heard, Offset: r.Offset()}
-			if step.Kind == Move {
+			switch step.Kind {
+			case Move:
 				step.Offset += random.Int64N(200*s) - 100*s
-			} else if step.Kind == Pause {
+			case Pause:
 				step.Until, step.By = r.Run-random.Int64N(20*s), random.Int64N(20*s)
 				step.Since = step.Until - random.Int64N(20*s)
 			}
@@ -88,11 +89,62 @@ func TestBecomingStrictRevivesNoCell(t *testing.T) {
 	for age := time.Second; age < time.Minute; age += time.Second {
 		r := Record{Run: 1000 * second, Heard: 980 * second}
 		before := r.Cutoff(age)
-		if r.StrictFrom = r.Run; r.Cutoff(age) != before {
+		if r.StrictFrom, r.VouchedFrom = r.Run, r.Run; r.Cutoff(age) != before {
 			t.Errorf("the cutoff for %v has moved from %d to %d", age, before, r.Cutoff(age))
 		}
 		if r.Run, r.Heard = 1100*second, 1080*second; r.Cutoff(age) >= r.Heard {
 			t.Errorf("the cutoff for %v has passed a silent server", age)
+		}
+	}
+}
+
+// cutoffOfVersion4 is Cutoff as the programs of cluster version 4 have it, for a record with no moves.
+func cutoffOfVersion4(r Record, age int64) int64 {
+	heldAt := func(heard int64) int64 {
+		lenient := heard + max(30*s-age, 0)
+		if age <= 2*s {
+			return lenient
+		}
+		return min(lenient, max(heard-s, r.StrictFrom))
+	}
+	start := r.Run - age
+	cutoff := min(start, heldAt(r.Heard))
+	for _, step := range r.Steps {
+		if step.Kind == Silence && step.Run >= start {
+			cutoff = min(cutoff, heldAt(step.Heard))
+		}
+		if step.Kind == Pause && step.Run >= start {
+			cutoff = min(cutoff, max(start-step.By, step.Since, step.Run-age))
+		}
+	}
+	return cutoff
+}
+
+func TestARecordOfVersion4KeepsItsCutoffsAndItsUpgradeRevivesNoCell(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		age, upgradeAt := 500*time.Millisecond<<random.IntN(8), random.IntN(80)
+		r := Record{Run: 1e6 * s, Heard: 1e6 * s, StrictFrom: 1e6 * s}
+		for i := range 100 {
+			r.Run += 1 + random.Int64N(s)
+			last := r.Cutoff(age)
+			if want := cutoffOfVersion4(r, age.Microseconds()); i <= upgradeAt && last != want {
+				t.Fatalf("seed %d: the cutoff for %v is %d, not %d, in %+v", seed, age, last, want, r)
+			}
+			if i == upgradeAt {
+				r.VouchedFrom = r.Run
+			}
+			switch random.IntN(16) {
+			case 0:
+				r.Steps = append(r.Steps, Step{Kind: Silence, Run: r.Run, Heard: r.Heard})
+			case 1:
+				r.Steps = append(r.Steps, Step{Kind: Pause, Run: r.Run, Heard: r.Heard, Since: r.Run - random.Int64N(20*s), By: random.Int64N(20 * s)})
+			case 2, 3, 4:
+				r.Heard = r.Run
+			}
+			if r.Cutoff(age) < last {
+				t.Fatalf("seed %d: the cutoff for %v has gone back from %d to %d, in %+v", seed, age, last, r.Cutoff(age), r)
+			}
 		}
 	}
 }

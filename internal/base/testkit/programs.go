@@ -18,8 +18,11 @@ import (
 // EarlierCommits wrote the stored data that this program must open: the first at cluster version 1, and the others at 2.
 var EarlierCommits = []string{"54a231f", "7b6468c", "82e4e8d6"}
 
-// RollingCommit has cluster version 3, which must roll to this program one node at a time.
-const RollingCommit = "7329fbd1"
+// Clusters of these commits must roll to this program one node at a time.
+const (
+	Version3Commit = "7329fbd1"
+	Version4Commit = "0b853633"
+)
 
 // programDir holds what Program has built.
 var programDir string

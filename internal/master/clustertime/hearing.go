@@ -68,7 +68,7 @@ func (j *judge) hear(round round, first, waited bool) {
 
 // allowForPause is for a server that vouched up to one run count, and may have been paused from then until it wrote at another.
 func (j *judge) allowForPause(heard, wrote int64) {
-	if !j.strict && wrote > heard+maxOffset {
+	if !j.vouching && wrote > heard+maxOffset {
 		j.silenceAt = j.run
 	} else if wrote > heard+covered {
 		j.noteLapse(clock.Lapse{From: heard - covered, To: wrote, By: wrote - heard - covered})
@@ -84,9 +84,9 @@ func (j *judge) noteLapse(l clock.Lapse) {
 	}
 }
 
-// tolerance is how far a server may be behind and still vouch. A slow poll sets one of cluster version 3 back.
+// tolerance is how far a server may be behind and still vouch. A slow poll sets one from before cluster version 5 back.
 func (j *judge) tolerance() int64 {
-	if j.strict {
+	if j.vouching {
 		return clock.MinPause.Microseconds()
 	}
 	return maxOffset
@@ -95,7 +95,7 @@ func (j *judge) tolerance() int64 {
 // vouch takes a server's run count from between two of the leader's, unless it is too far from them.
 // If it is ahead, the leader may have been paused, together with a server that agrees with it.
 func (j *judge) vouch(id ids.Incarnation, its, asked, answered int64) bool {
-	if its < asked-j.tolerance() || j.strict && its > answered+j.tolerance() {
+	if its < asked-j.tolerance() || j.vouching && its > answered+j.tolerance() {
 		return false
 	}
 	j.heard[id] = max(j.heard[id], min(its, asked))
@@ -144,7 +144,7 @@ func (j *judge) hearServers(readings []reading) {
 }
 
 func (j *judge) noteSlip(id ids.Incarnation, its clock.Standing) {
-	if !j.strict && its.Slipped > max(j.slips[id], j.published.Heard) {
+	if !j.vouching && its.Slipped > max(j.slips[id], j.published.Heard) {
 		j.slips[id], j.silenceAt = its.Slipped, j.run
 	}
 	if its.Lapse != nil {

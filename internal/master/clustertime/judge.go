@@ -1,6 +1,7 @@
 package clustertime
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -60,6 +61,7 @@ type judge struct {
 	paces        map[ids.Incarnation]pace
 	fencing      int64 // The run count at which a server was last about to be fenced.
 	strict       bool  // The cluster's version allows clock.Record.StrictFrom.
+	vouching     bool  // It allows clock.Record.VouchedFrom. Until then only a clock.Silence holds expiry through a long pause.
 	// The next record gets a step of these kinds, unless it has one at this run count or later.
 	silenceAt, expireAt int64
 	lapses              []clock.Lapse // It gets a clock.Pause for those that it does not cover.
@@ -67,7 +69,8 @@ type judge struct {
 
 // resume returns a judge that goes on from what was last published. The wall clock counts only in a new cluster.
 func resume(last clock.Record, t registry.Time, own reading) *judge {
-	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds(), strict: last.StrictFrom != 0}
+	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds()}
+	j.adopt(registry.Oldest, last)
 	j.heard, j.slips, j.paces = map[ids.Incarnation]int64{}, map[ids.Incarnation]int64{}, map[ids.Incarnation]pace{}
 	j.inherited = last.Heard
 	for _, id := range t.Silent {
@@ -84,10 +87,16 @@ func resume(last clock.Record, t registry.Time, own reading) *judge {
 	j.Synced = j.Synced && !j.Gap // Servers may have ended their wait with no leader, and chosen timestamps since the outage.
 	if last.Run == 0 {
 		j.run, j.published.Heard, j.inherited = own.Wall, own.Wall, own.Wall
-	} else if !j.strict && last.Run-last.Heard > maxSilence { // The last leader may have fenced the silent server, and not lived to record that.
+	} else if !j.vouching && last.Run-last.Heard > maxSilence { // The last leader may have fenced the silent server, and not lived to record that.
 		j.silenceAt = last.Run + 1
 	}
 	return j
+}
+
+// adopt takes the rules of the cluster's version, or of its last record if those are later.
+func (j *judge) adopt(version registry.Version, last clock.Record) {
+	j.strict = version >= registry.Journals || last.StrictFrom != 0
+	j.vouching = version >= registry.Vouching || last.VouchedFrom != 0
 }
 
 func (j *judge) now() int64 { return j.run + j.offset }
@@ -137,7 +146,7 @@ func (j *judge) weigh(round round, trustNTP bool) {
 	j.weighed, j.checked = j.run, j.runWhenAsked(readings[0])
 }
 
-// dropWitnessesAheadOfServers is for a record in which servers of cluster version 3 have vouched for one another. They may all have been
+// dropWitnessesAheadOfServers is for a record in which servers from before cluster version 5 have vouched for one another. They may all have been
 // paused together, and have stamped cells since. So only their own machines can then prove that more time has passed.
 func (j *judge) dropWitnessesAheadOfServers(readings []reading) {
 	if j.Heard == 0 || j.Heard >= j.published.Heard {
@@ -174,7 +183,7 @@ func (j *judge) catchUp(readings []reading, v votes, first, waited bool) (witnes
 					delete(j.paces, r.incarnation)
 				}
 			}
-		case j.strict:
+		case j.vouching:
 			j.allowForOwnPause(gain)
 		default:
 			j.silenceAt = j.run
@@ -286,12 +295,13 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 			j.allowForOwnPause(gain)
 		}
 	}
-	next := clock.Record{Run: j.run, Heard: min(j.run, maxHeard), Term: j.began, WaitUntil: j.waitUntil, StrictFrom: old.StrictFrom, History: old.History}
+	next := clock.Record{Run: j.run, Heard: min(j.run, maxHeard), Term: j.began, WaitUntil: j.waitUntil, History: old.History}
+	next.StrictFrom, next.VouchedFrom = old.StrictFrom, old.VouchedFrom
 	if j.strict && next.StrictFrom == 0 {
 		next.StrictFrom = next.Run
 	}
-	if j.strict {
-		next.Heard = min(next.Heard, j.checked)
+	if j.vouching {
+		next.VouchedFrom, next.Heard = cmp.Or(next.VouchedFrom, next.Run), min(next.Heard, j.checked)
 	}
 	for _, heard := range j.heard {
 		next.Heard = min(next.Heard, heard)
@@ -314,6 +324,9 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 		pause.Since, pause.After = next.Run, old.Run
 		for _, l := range j.lapses {
 			pause.Since, pause.Until, pause.By = min(pause.Since, l.From), max(pause.Until, l.To), max(pause.By, l.By)
+		}
+		if !j.vouching {
+			pause.Until, pause.After = 0, 0
 		}
 	}
 	if moved := old.Last(clock.Move); j.offset != old.Offset() {

@@ -196,12 +196,12 @@ func TestADeathBetweenTwoReadingsDelaysNoExpiry(t *testing.T) {
 	}
 }
 
-// From cluster version 4 on, a dead server may have been paused from its last word until its last write.
+// From cluster version 5 on, a dead server may have been paused from its last word until its last write.
 func TestADeathDelaysCellsByTheTimeFromTheLastWordToTheLastWrite(t *testing.T) {
 	const age = time.Minute
 	for _, unheard := range []time.Duration{0, 240 * time.Millisecond, 260 * time.Millisecond, 1800 * time.Millisecond, 10 * time.Second} {
 		r := newRig(3)
-		r.strict = true
+		r.adopt(registry.Vouching, r.published)
 		r.pass(2)
 		stamp := r.run
 		r.truth, r.uptime = r.truth+unheard.Microseconds(), r.uptime+unheard
@@ -220,11 +220,26 @@ func TestADeathDelaysCellsByTheTimeFromTheLastWordToTheLastWrite(t *testing.T) {
 	}
 }
 
+// A server of cluster version 4 tells of a long pause only by a slip, and holds expiry through it only for a silence.
+func TestALongPauseIsASilenceInVersion4(t *testing.T) {
+	r := newRig(3)
+	r.adopt(registry.Journals, r.published)
+	r.pass(2)
+	stamp := r.run
+	r.silent = true
+	r.pass(100)
+	r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run, Slipped: r.run})
+	r.silent = false
+	if r.pass(2); r.published.VouchedFrom != 0 || r.published.Last(clock.Silence) == 0 || r.published.Cutoff(time.Minute) > stamp {
+		t.Errorf("2 s after a write at %d the record is %+v", stamp, r.published)
+	}
+}
+
 // The leader is paused with a server, which stamps a cell and vouches for it before the other machines' uptimes are read.
 func TestALeaderThatCatchesUpShortensNoLife(t *testing.T) {
 	const pause, age = 5 * time.Second, 4 * time.Second
 	r := newRig(3)
-	r.strict = true
+	r.adopt(registry.Vouching, r.published)
 	r.pass(10)
 	stamp := r.run
 	r.truth, r.uptime = r.truth+second, r.uptime+time.Second
@@ -244,7 +259,7 @@ func TestALeaderThatCatchesUpShortensNoLife(t *testing.T) {
 func TestAServerThatIsAheadOfAPausedLeaderShortensNoLife(t *testing.T) {
 	const pause, age = 3 * second, 2 * time.Second
 	r := newRig(3)
-	r.strict = true
+	r.adopt(registry.Vouching, r.published)
 	r.pass(10)
 	stamp := r.run
 	r.uptime += 500 * time.Millisecond

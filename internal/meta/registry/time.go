@@ -24,12 +24,13 @@ func (w *Watermark) ForAges(ages []time.Duration) int64 { return w.Horizon(ages)
 // storedRun is the value of keyspace.HorizonKey. Before cluster version 3, that was Micros alone, or Micros and Leaps.
 // Micros was then the time by which cells expired, which serves as a run count with no steps.
 type storedRun struct {
-	Micros     int64
-	Heard      int64        `json:",omitzero"`
-	Term       int64        `json:",omitzero"`
-	WaitUntil  int64        `json:",omitzero"`
-	StrictFrom int64        `json:",omitzero"`
-	Leaps      []clock.Leap `json:",omitzero"`
+	Micros      int64
+	Heard       int64        `json:",omitzero"`
+	Term        int64        `json:",omitzero"`
+	WaitUntil   int64        `json:",omitzero"`
+	StrictFrom  int64        `json:",omitzero"`
+	VouchedFrom int64        `json:",omitzero"`
+	Leaps       []clock.Leap `json:",omitzero"`
 }
 
 // WatermarkPart is the value of one of a Watermark's keys.
@@ -60,7 +61,7 @@ func WatermarkOf(parts []WatermarkPart) (w Watermark) {
 			continue
 		}
 		w.Run, w.Heard, w.Term, w.WaitUntil = part.Micros, part.Heard, part.Term, part.WaitUntil
-		w.StrictFrom, w.Leaps, w.Revision = part.StrictFrom, part.Leaps, part.revision
+		w.StrictFrom, w.VouchedFrom, w.Leaps, w.Revision = part.StrictFrom, part.VouchedFrom, part.Leaps, part.revision
 		if w.Heard == 0 {
 			w.Heard = w.Run
 		}
@@ -85,7 +86,7 @@ func (r *Registry) MirrorWatermark(ctx context.Context) (*Mirror[WatermarkPart],
 
 // putWatermark returns what replaces one publication by the next.
 func putWatermark(old Watermark, next clock.Record) []kv.Op {
-	run := storedRun{Micros: next.Run, Heard: next.Heard, Term: next.Term, WaitUntil: next.WaitUntil, StrictFrom: next.StrictFrom}
+	run := storedRun{Micros: next.Run, Heard: next.Heard, Term: next.Term, WaitUntil: next.WaitUntil, StrictFrom: next.StrictFrom, VouchedFrom: next.VouchedFrom}
 	if len(next.Steps) == 0 { // With the first step, the leaps move to keyspace.StepsKey.
 		run.Leaps = next.Leaps
 	}
@@ -117,7 +118,7 @@ type Time struct {
 	// Differs, unless it is zero, is the run count since which most clocks have been DiffersBy from the cluster time.
 	Differs   int64 `json:",omitzero"`
 	DiffersBy int64 `json:",omitzero"`
-	// Heard is that of the leader's last record. Servers of cluster version 3 may have advanced the record's since.
+	// Heard is that of the leader's last record. Servers before cluster version 5 may have advanced the record's since.
 	Heard int64 `json:",omitzero"`
 	// Silent lists the servers that had not been heard for some seconds, or since one was fenced.
 	Silent []ids.Incarnation `json:",omitzero"`

@@ -34,6 +34,7 @@ func (c TimeCopy) with(other TimeCopy) TimeCopy {
 	own, its := c.Record, other.Record
 	switch {
 	case its.StrictFrom != own.StrictFrom || its.Term < own.Term || its.Heard < own.Heard:
+	case own.VouchedFrom != 0 && its.VouchedFrom != own.VouchedFrom:
 	case its.Run > own.Run && len(its.Steps) >= len(own.Steps) && slices.Equal(its.Steps[:len(own.Steps)], own.Steps):
 		return other
 	case its.Term == own.Term && len(its.Steps) <= len(own.Steps): // The copy was slow, and the record went out with less.

@@ -25,8 +25,10 @@ const (
 	Oldest Version = 3
 	// Journals adds each storage node's journal, and blocks of block.Version2. A cluster rolls to it from Oldest, one node at a time.
 	Journals Version = 4
+	// Vouching adds clock.Record.VouchedFrom, from which a record gives other cutoffs. A cluster rolls to it from Oldest or Journals.
+	Vouching Version = 5
 	// Latest is this program's.
-	Latest = Journals
+	Latest = Vouching
 )
 
 // ClusterVersion returns the cluster's version.
