@@ -349,6 +349,8 @@ func (o *oracle) lateness(p *probe) time.Duration {
 	for _, gap := range o.leaderless { // Nobody vouches for a timestamp meanwhile.
 		if p.ended.truth > gap.from && p.began.truth < gap.to {
 			late += max(gap.to-p.ended.truth-o.ages[p.family], 0)
+		} else if reached := p.ended.truth - p.offset; p.byClient && reached > gap.from && p.began.truth < gap.to { // Slow clocks reach its timestamp later.
+			late += max(gap.to-reached-o.ages[p.family], 0)
 		}
 	}
 	for _, d := range o.delays {
