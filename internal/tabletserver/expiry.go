@@ -70,7 +70,7 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 	standBy := watermarkStale/3 + rand.N(watermarkStandBy)
 	for ctx.Err() == nil {
 		newest, timeout := s.newestWatermark(), watermarkStale+standBy
-		if roots := s.catalog.Roots(); len(roots) > 0 && roots[0].Owner == in.owner || s.time.Superseded() {
+		if roots := s.catalog.Roots(); len(roots) > 0 && roots[0].Owner == in.owner || s.time.Superseded() || s.time.Trails() {
 			timeout = watermarkStale
 		} else if newest.Revision == mine {
 			timeout = watermarkStale + watermarkStale/10

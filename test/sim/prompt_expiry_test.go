@@ -186,6 +186,30 @@ func TestACellThatIsStampedWithNoLeaderExpiresUnderTheNext(t *testing.T) {
 	})
 }
 
+// One server has run on while the others were paused. Their records are always late by its count, and must not hold up its reads.
+func TestNoReadWaitsForAPausedServerThatPublishesTheTime(t *testing.T) {
+	for i := range 8 { // Each server stands by for a random time.
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			onClocks(t, calm(), func(v *versions) {
+				const pause = 2 * time.Second
+				v.createFleeting()
+				st := &stage{trial: v.trial}
+				owner := v.named(st.rows(fleeting)[0].Owner.Name)
+				time.Sleep(3 * time.Second)
+				v.putFleeting()
+				defer st.killMasters()()
+				owner.SkewClock(pause)
+				owner.SkewUptime(pause)
+				for range 20 {
+					_, err := v.admin.Table(fleeting).Get(v.within(2*time.Second), []byte("a"))
+					v.must(err)
+					time.Sleep(300 * time.Millisecond)
+				}
+			})
+		})
+	}
+}
+
 // B38 and B41. Containers on one host have one vote, which proves no outage. But the next leader can read the same uptime.
 func TestBugCellsExpireOnTimeUnderAnotherContainersLead(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {

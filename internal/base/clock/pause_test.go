@@ -106,6 +106,20 @@ func TestARecordThatEndsAPauseVouchesForNothing(t *testing.T) {
 	})
 }
 
+func TestOnlyALateRecordOfAServerTrails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := polled(OrProcess(nil))
+		time.Sleep(3 * time.Second)
+		now := time.Now().UnixMicro()
+		f.Learn(Record{Run: now - 2*s, Heard: 1}, 2)
+		testkit.Equal(t, "a leader's", f.Trails(), false)
+		f.Learn(Record{Run: now - s, Heard: 1}, 3)
+		testkit.Equal(t, "a paused server's", f.Trails(), true)
+		f.Learn(Record{Run: now, Heard: 1}, 4)
+		testkit.Equal(t, "a prompt one", f.Trails(), false)
+	})
+}
+
 func TestTimestampsAfterAStaleWordOfANewLeaderAreALapse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, term := polled(OrProcess(nil)), time.Now().UnixMicro()
