@@ -315,6 +315,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [985](985-the-check-of-time-copies-and-shares.md) The check of the time's copies, the MQTT shares and the journal's replay
 - [993](993-only-vouched-timestamps-expire.md) A timestamp expires only once every server has vouched for it to a leader
 - [994](994-record-of-the-tests-of-vouching.md) Record of the tests that changed with vouching
+- [1000](1000-the-check-of-vouching.md) The check of vouching
 - [922](922-commands-ask-the-cluster-what-has-expired.md) Commands ask the cluster what has expired
 - [720](720-no-node-of-an-earlier-version.md) No node of an earlier version runs beside this one
 - [750](750-a-week-after-a-reboot.md) A bucket's older files stay for a week after a reboot
