@@ -283,6 +283,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [371](371-compaction-without-the-bucket.md) Compaction, flushes and splits of a tiered table while the bucket is down
 - [472](472-scans-of-the-last-day.md) Which scans of the last day read the bucket, and the tiered history run again
 - [983](983-the-check-of-the-offsite-copy.md) The check of the off-site copy
+- [1025](1025-the-check-of-the-offsite-targets.md) The check of the off-site copy's targets: on full cores it falls behind
 - [990](990-the-check-of-carried-records-and-the-copy.md) The promise check on carried records, crowds and the off-site copy
 
 ## Security
