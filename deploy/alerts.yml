@@ -145,11 +145,11 @@ groups:
   - name: tern-ingest
     rules:
       - alert: TernIngestDown
-        expr: up{job="tern-ingest"} == 0 or tern_ingest_broker_up == 0 or tern_ingest_absent_shares > 0
+        expr: up{job="tern-ingest"} == 0 or tern_ingest_broker_up == 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "The bridge {{ $labels.instance }} has stopped, cannot reach its broker, or misses another share. Read its log."
+          summary: "The bridge {{ $labels.instance }} has stopped, or cannot reach its broker. Read its log."
 
       - alert: TernIngestBehind
         expr: tern_ingest_lag_seconds > 60 or (tern_ingest_lag_messages > 0 and rate(tern_ingest_written_total[5m]) == 0)

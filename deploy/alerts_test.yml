@@ -85,10 +85,9 @@ tests:
     input_series:
       - {series: 'up{job="tern-ingest", instance="stopped"}', values: 0x20}
       - {series: 'tern_ingest_broker_up{instance="cut off"}', values: 0x20}
-      - {series: 'tern_ingest_absent_shares{instance="alone"}', values: 1x20}
       - {series: 'tern_ingest_lag_seconds{instance="slow"}', values: 0+30x20}
       - {series: 'tern_ingest_lag_messages{instance="stuck"}', values: 9x20}
       - {series: 'tern_ingest_written_total{instance="stuck"}', values: 100x20}
       - {series: 'tern_ingest_set_aside_total{reason="bad"}', values: 0x10 1x10}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing", alertname=~"TernIngest.*"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 6}]}
+      - {expr: 'count(ALERTS{alertstate="firing", alertname=~"TernIngest.*"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 5}]}

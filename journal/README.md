@@ -268,6 +268,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [327](327-an-import-follows-its-stream.md) An import follows its stream, and a timestamp in seconds needs its unit
 - [860](860-one-mapping-from-records-to-rows.md) One mapping from records to rows
 - [861](861-a-bridge-acknowledges-last.md) A bridge from Kafka or MQTT acknowledges last
+- [1004](1004-an-mqtt-bridge-skips-nothing.md) An MQTT bridge skips nothing (the rest of B191)
 - [923](923-the-writers-of-an-import-have-queues.md) The writers of an import have queues
 - [901](901-the-check-of-ingest.md) The check of ingest
 - [911](911-dates-without-separators.md) A date without separators is refused in any unit

@@ -157,22 +157,11 @@ func TestMQTTWithTLSPasswordsAndATokenThatMayOnlyWrite(t *testing.T) {
 	testkit.Equal(t, "the rows", strings.ReplaceAll(r.cells(), "#2027-01-08T09:00:00Z", ""), "a gps.lat=52.5\na kind=fleet\nb gps.lat=52.5\nb kind=fleet")
 }
 
-// A bridge acknowledges the messages of other shares without writing them, so no two shares may have one session.
 func TestMQTTSharesWithOneClientIDLoseNothing(t *testing.T) {
 	t.Parallel()
-	requireSharesWriteEachOnce(t, "{time}", "{time}")
-}
-
-func TestMQTTSharesWithDifferentMappingsLoseNothing(t *testing.T) {
-	t.Parallel()
-	requireSharesWriteEachOnce(t, "{time}", "{time:ms}")
-}
-
-// requireSharesWriteEachOnce takes the end of --key for each of two shares.
-func requireSharesWriteEachOnce(t *testing.T, keyEnds ...string) {
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
 	share := func(k int) runningBridge {
-		return r.bridge("%s --client-id fleet --share %d/2", strings.Replace(mosquitto.command(), "{time}", keyEnds[k-1], 1), k)
+		return r.bridge("%s --client-id fleet --share %d/2", mosquitto.command(), k)
 	}
 	share(1).stop()
 	share(2).stop()
@@ -185,7 +174,7 @@ func requireSharesWriteEachOnce(t *testing.T, keyEnds ...string) {
 		b := share(k)
 		testkit.Check(t, publish(t.Context(), message{"last", []byte("bad")}))
 		b.until("it is past the readings", func() bool { return b.metric(`tern_ingest_set_aside_total{reason="bad"}`) > 0 })
-		b.stop()
+		b.stop(fmt.Sprintf("client_id=fleet-%dof2 new_session=false", k))
 	}
 	cells := r.cells()
 	for i := range messages {
@@ -205,7 +194,7 @@ func TestABridgeRefusesWhatCannotWork(t *testing.T) {
 		mqtt + " --topic a --key {device}":               "--time",
 		mqtt + " --key {time}":                           "--topic",
 		mqtt + " --topic a/#/b --key {time}":             "whole last one",
-		mqtt + " --topic $share/g/a --key {time}":        "--share 1/2",
+		mqtt + " --topic $share/g/a --key {time}":        "a --client-id of its own",
 		mqtt + " --topic a --key {@key}{time}":           "only Kafka",
 		mosquitto.command() + " --share 3/2":             "bad --share",
 		mosquitto.command() + " --family none":           "families of readings: r",

@@ -109,7 +109,7 @@ from their start. Bridges with the same flags share the partitions.
 		if k.Username != "" && k.Password == "" && passwordErr == nil {
 			passwordErr = errors.New("--username needs --password-file, or $" + brokerPasswordVariable)
 		}
-		return o, func(ctx context.Context, _ *bridge.Bridge, name string) (subscription, error) {
+		return o, func(ctx context.Context, name string) (subscription, error) {
 			if name != "" {
 				k.Group = cmp.Or(*group, name)
 				o.Log.Info("joining a consumer group", "group", k.Group)
@@ -131,12 +131,13 @@ For mosquitto, set 'persistence true' and 'max_queued_messages 0'.
 In a topic filter, {name} stands for + and makes that level a field. @topic is the whole topic.`,
 		Example: `  tern ingest mqtt readings --broker tcp://localhost:1883 --topic 'fleet/{device}' --key '{device}#{time}'
   tern ingest mqtt readings --broker mqtts://mq1 --topic 'fleet/#' --key '{@topic}#{time}' \
-    --share 1/2 --username tern --password-file mqtt.password`,
+    --client-id fleet --username tern --password-file mqtt.password`,
 	}
 	broker := cmd.Flags().String("broker", "", "the broker's `URL`: tcp://HOST:PORT, or mqtts://HOST:PORT for TLS")
 	topics := cmd.Flags().StringArray("topic", nil, "the topic `FILTER` to subscribe to; there may be several")
-	clientID := cmd.Flags().String("client-id", "", "the `NAME` of the session, to which a share is added (default: one for this cluster, table and topics)")
-	share := cmd.Flags().String("share", "", "as bridge `K/N`, write one Nth of the topics that match, and leave the rest to the others")
+	clientID := cmd.Flags().String("client-id", "", "the `NAME` of the session (default: one for this cluster, table and topics)")
+	share := cmd.Flags().String("share", "", "take up the session of share `K/N`")
+	_ = cmd.Flags().MarkDeprecated("share", "it only names the session, and the bridge writes every message. To divide the work, give each bridge its own --topic")
 	f, login := addBridge(cmd), addBrokerLogin(cmd)
 	return a.bridgeCommand(cmd, f, func(table string) (bridge.Options, subscribe, error) {
 		o, err := f.parse(table, *topics)
@@ -147,62 +148,34 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 			err = errors.New("give a --topic, such as 'fleet/#'")
 		case slices.Contains(o.Mapping.Required(), "@time") || slices.Contains(o.Mapping.Required(), "@key"):
 			err = errors.New("only Kafka's messages have @key and @time: name fields of the JSON, or levels of the topic")
-		case *share != "":
-			o.Share, o.Shares, err = parseShare(*share)
 		}
-		return o, func(ctx context.Context, b *bridge.Bridge, name string) (subscription, error) {
+		ending, shareErr := shareEnding(*share)
+		return o, func(ctx context.Context, name string) (subscription, error) {
 			for _, topic := range o.Topics {
 				m.Filters = append(m.Filters, topic.Filter)
 			}
-			if m.Log = o.Log; name == "" {
-				return mqtt.Open(ctx, m)
+			switch m.Log = o.Log; {
+			case name == "": // A dry run has no session.
+			case *clientID != "":
+				m.ClientID = *clientID + ending
+			default:
+				m.ClientID = name + "-" + digest(append([]string{*share}, m.Filters...)...)
 			}
-			return openSession(ctx, b, m, *clientID, name)
-		}, errors.Join(err, brokerErr)
+			return mqtt.Open(ctx, m)
+		}, errors.Join(err, shareErr, brokerErr)
 	})
 }
 
-// openSession takes the --client-id, if one was given, and the default name.
-func openSession(ctx context.Context, b *bridge.Bridge, m mqtt.Options, given, name string) (subscription, error) {
-	session := func(share uint64) mqtt.Options {
-		its, flag := m, ""
-		if b.Shares > 0 {
-			flag = fmt.Sprintf("%d/%d", share+1, b.Shares)
-		}
-		its.ClientID = cmp.Or(given, name+"-"+digest(append([]string{flag}, m.Filters...)...))
-		if given != "" && b.Shares > 1 { // In one session, each share would acknowledge the others' messages.
-			its.ClientID += fmt.Sprintf("-%dof%d", share+1, b.Shares)
-		}
-		return its
+// shareEnding is what --share adds to a --client-id. Brokers hold unwritten messages under such names, so they must not change.
+func shareEnding(text string) (string, error) {
+	if text == "" || text == "1/1" {
+		return "", nil
 	}
-	own := session(b.Share)
-	if own.Made = b.Shares > 1; own.Made {
-		group := bridge.Group{
-			Name: m.Addr + "/" + cmp.Or(given, name+"-"+digest(m.Filters...)),
-			Plan: fmt.Sprintf("%d shares of --topic %q", b.Shares, slices.Compact(slices.Sorted(slices.Values(m.Filters)))),
-			MakeSessions: func(ctx context.Context) (err error) {
-				for share := uint64(0); share < b.Shares && err == nil; share++ {
-					err = mqtt.MakeSession(ctx, session(share))
-				}
-				return err
-			},
-		}
-		if err := group.Join(ctx, b); err != nil {
-			return nil, err
-		}
-	}
-	return mqtt.Open(ctx, own)
-}
-
-// parseShare counts from zero.
-func parseShare(text string) (share, shares uint64, _ error) {
+	var share, shares uint64
 	if _, err := fmt.Sscanf(text, "%d/%d", &share, &shares); err != nil || share < 1 || share > shares || text != fmt.Sprintf("%d/%d", share, shares) {
-		return 0, 0, fmt.Errorf("bad --share '%s': for two bridges, give one 1/2 and the other 2/2", text)
+		return "", fmt.Errorf("bad --share '%s': give the K/N that the bridge had, or name its session with --client-id", text)
 	}
-	if shares > bridge.MaxShares {
-		return 0, 0, fmt.Errorf("bad --share '%s': there can be %d at most, and the broker sends every message to each", text, bridge.MaxShares)
-	}
-	return share - 1, shares, nil
+	return fmt.Sprintf("-%dof%d", share, shares), nil
 }
 
 // parseBroker repeats nothing of a bad URL, which may have a password in it.

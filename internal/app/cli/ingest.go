@@ -81,7 +81,7 @@ type subscription interface {
 }
 
 // subscribe opens a subscription. The name is its default one at the broker. If that is empty, it must leave no trace there.
-type subscribe func(ctx context.Context, b *bridge.Bridge, name string) (subscription, error)
+type subscribe func(ctx context.Context, name string) (subscription, error)
 
 // bridgeCommand completes cmd as one that runs a bridge.
 func (a *app) bridgeCommand(cmd *cobra.Command, f *bridgeFlags, parse func(table string) (bridge.Options, subscribe, error)) *cobra.Command {
@@ -97,7 +97,7 @@ func (a *app) bridgeCommand(cmd *cobra.Command, f *bridgeFlags, parse func(table
 			if !f.dryRun {
 				return runBridge(ctx, b, open, *metricsAddr, out)
 			}
-			from, err := open(ctx, b, "")
+			from, err := open(ctx, "")
 			if err != nil {
 				return err
 			}
@@ -134,7 +134,7 @@ func runBridge(ctx context.Context, b *bridge.Bridge, open subscribe, metricsAdd
 	if err != nil {
 		return err
 	}
-	from, err := open(ctx, b, "tern-"+b.Table+"-"+digest(cluster))
+	from, err := open(ctx, "tern-"+b.Table+"-"+digest(cluster))
 	if err != nil {
 		return err
 	}

@@ -66,8 +66,6 @@ type Batch struct {
 	Messages []Message
 	// Ack tells the broker that they need not be delivered again. Batches are acknowledged in order, by one goroutine.
 	Ack func()
-	// Unshared says that the other shares may not get these messages, so none may be left to them.
-	Unshared bool
 }
 
 // Source is a subscription to a broker.
@@ -82,8 +80,6 @@ type Options struct {
 	Table   string
 	Mapping *mapping.Mapping
 	Topics  []Topic // That give names to the levels of MQTT topics.
-	// Where several bridges each get every message, Shares is their number. This one writes only the topics that hash to Share, counted from zero.
-	Share, Shares uint64
 	// DeadLetters is the table of the messages that are set aside.
 	DeadLetters string
 	// MaxBad, unless it is zero, is how many bad messages in a row stop the bridge.
@@ -103,9 +99,7 @@ type Bridge struct {
 	lag      lag
 	badRun   int // How many of the last messages to be settled were bad.
 
-	absentShares atomic.Int64
-
-	waitLog, badLog, absentLog rate.Sometimes
+	waitLog, badLog rate.Sometimes
 }
 
 // New checks the mapping against the table. The bridge must not outlast ctx.
@@ -119,7 +113,6 @@ func New(ctx context.Context, o Options) (*Bridge, error) {
 		return nil, err
 	}
 	b := &Bridge{Options: o, family: family.Name, waitLog: rate.Sometimes{Interval: logEvery}, badLog: rate.Sometimes{First: 10, Interval: logEvery}}
-	b.absentLog.Interval = time.Minute
 	b.expiry, err = mapping.WatchExpiry(ctx, o.Table, o.Client.ExpiredBefore)
 	return b, err
 }

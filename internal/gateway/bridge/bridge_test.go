@@ -82,29 +82,3 @@ func TestAMessageThatSeemsExpiredIsWrittenAndSetAside(t *testing.T) {
 	testkit.Equal(t, "the rows to write", len(slices.Concat(f.byLane[:]...)), 1)
 	testkit.Equal(t, "whether it is set aside", errors.Is(f.why[0], errExpired), true)
 }
-
-func TestOneShareWritesAllOfATopicWhateverTheMappings(t *testing.T) {
-	const topics, each = 30, 4
-	var messages []Message
-	for i := range topics * each {
-		messages = append(messages, Message{Topic: fmt.Sprint("fleet/", i%topics), Value: fmt.Appendf(nil, `{"time":"%ds","v":1}`, 1799398800+i)})
-	}
-	keys, writers := []string{"{@topic}#{time}", "{@topic}#{time:s}", "{time}"}, map[string][]int{}
-	for share, key := range keys {
-		m, err := mapping.New(key, "", "", mapping.Times{})
-		testkit.Check(t, err)
-		b := &Bridge{Options: Options{Mapping: m, Share: uint64(share), Shares: uint64(len(keys))}}
-		f := newFlight(Batch{Messages: messages})
-		b.decode(f)
-		written := slices.Concat(f.byLane[:]...)
-		testkit.Equal(t, "whether the share has work", len(written) > 0, true)
-		for _, i := range written {
-			writers[messages[i].Topic] = append(writers[messages[i].Topic], share)
-		}
-	}
-	for _, m := range messages[:topics] {
-		if shares := writers[m.Topic]; len(shares) != each || shares[0] != shares[each-1] {
-			t.Errorf("the %d messages of %s are written by the shares %v", each, m.Topic, shares)
-		}
-	}
-}

@@ -32,8 +32,11 @@ func (b *Bridge) PrepareDeadLetters(ctx context.Context) error {
 		probe.Add([]byte("#"), tern.DeleteFamily(letterFamily)) // No letter has this key.
 		err = b.writeLetters(ctx, &probe)
 	}
+	if errors.Is(err, tern.ErrDenied) {
+		err = fmt.Errorf("%w\nRun 'tern table create %s %s', and let the bridge's token write to it", err, b.DeadLetters, letterFamily)
+	}
 	if err != nil {
-		return fmt.Errorf("preparing the table of --dead-letters: %w", withRemedy(err, b.DeadLetters, letterFamily, "write to"))
+		return fmt.Errorf("preparing the table of --dead-letters: %w", err)
 	}
 	return nil
 }
@@ -51,14 +54,6 @@ func (b *Bridge) prepareTable(ctx context.Context, name, family string) error {
 	}
 	if err == nil && !slices.ContainsFunc(table.Families, func(f tern.Family) bool { return f.Name == family }) {
 		return fmt.Errorf("table %s has no family '%s', so it is not a bridge's: the name is taken", name, family)
-	}
-	return err
-}
-
-// withRemedy says what to do if the bridge's token may not make or use such a table.
-func withRemedy(err error, table, family, rights string) error {
-	if errors.Is(err, tern.ErrDenied) {
-		return fmt.Errorf("%w\nRun 'tern table create %s %s', and let the bridge's token %s it", err, table, family, rights)
 	}
 	return err
 }

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/gateway/mapping"
 )
@@ -95,17 +93,12 @@ func (b *Bridge) takeDecoder() *decoder {
 	return &decoder{mapper: b.Mapping.NewMapper(), usesTopic: uses(topicField), usesKey: uses(keyField), usesTime: uses(timeField)}
 }
 
-// inShare goes by the topic, so that bridges agree whatever their mappings. MQTT keeps no order between topics anyway.
-func (b *Bridge) inShare(m *Message) bool {
-	return b.Shares == 0 || xxhash.Sum64String(m.Topic)%b.Shares == b.Share
-}
-
 func (b *Bridge) decode(f *flight) {
 	d, r := b.takeDecoder(), spareRows.Get().(*rows)
 	cutoff := b.expiry.Before(b.family)
 	for i := range f.Messages {
 		row, err := d.rowOf(&f.Messages[i], b.Topics)
-		if err == nil && (f.Unshared || b.inShare(&f.Messages[i])) {
+		if err == nil {
 			r.columns = append(r.columns, row.Columns...)
 			row.Columns, r.newest = r.columns[len(r.columns)-len(row.Columns):], max(r.newest, row.Timestamp)
 			lane := &r.byLane[maphash.Bytes(laneSeed, row.Key)%lanes]

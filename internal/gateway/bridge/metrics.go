@@ -79,6 +79,5 @@ func (b *Bridge) Report(report metrics.Report) {
 	report("tern_ingest_written_total", "Messages whose rows are durable.", float64(b.Written.Load()))
 	report(setAside, help, float64(b.Bad.Load()), "reason", "bad")
 	report(setAside, help, float64(b.Expired.Load()), "reason", "expired")
-	report("tern_ingest_absent_shares", "The shares of this bridge's group that do not run.", float64(b.absentShares.Load()))
 	report("tern_ingest_lag_seconds", "The age of the readings being written, or how long the oldest message has been held.", b.lag.behind().Seconds())
 }

@@ -18,7 +18,7 @@ type Topic struct {
 func ParseTopic(text string) (Topic, error) {
 	if strings.HasPrefix(text, "$share/") || strings.HasPrefix(text, "$queue/") {
 		return Topic{}, fmt.Errorf("bad --topic '%s': a broker that restarts may forget a shared subscription, and drop messages. "+
-			"Leave that part out, and give the bridges --share 1/2 and --share 2/2", text)
+			"Leave that part out, and give each bridge a --topic or a --client-id of its own", text)
 	}
 	levels := strings.Split(text, "/")
 	names := make([][]byte, len(levels))

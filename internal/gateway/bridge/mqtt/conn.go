@@ -96,15 +96,10 @@ func (s *Source) serve(ctx context.Context) error {
 			c.send(&packets.Pingreq{})
 		}
 	}()
-	if !resumed && (s.wasSubscribed || s.Made) && s.ClientID != "" {
+	if !resumed && s.wasSubscribed && s.ClientID != "" {
 		s.Log.Error("the broker has forgotten the bridge's session, and so any messages that it had queued: turn its persistence on")
 	} else if s.ClientID != "" {
 		s.Log.Info("connected to the MQTT broker", "client_id", s.ClientID, "new_session", !resumed)
-	}
-	if !resumed && s.Made {
-		s.unshared = true
-		s.Log.Warn("the broker may lack the other shares' sessions too, so this bridge writes every share: restart it once all have run. " +
-			"If several brokers have this address, give the bridges of each their own --client-id")
 	}
 	return s.read(ctx, c)
 }
@@ -162,9 +157,6 @@ func (s *Source) read(ctx context.Context, c *conn) error {
 		}
 		switch p := packet.Content.(type) {
 		case *packets.Publish:
-			if s.takesNothing {
-				continue
-			}
 			s.noteSubscribed() // Those that were queued come before the answer to the subscription.
 			messages, size = append(messages, bridge.Message{Topic: p.Topic, Value: p.Payload}), size+len(p.Payload)
 			if p.QoS == 1 {
@@ -181,7 +173,7 @@ func (s *Source) read(ctx context.Context, c *conn) error {
 			s.noteSubscribed()
 		case *packets.Disconnect:
 			if p.ReasonCode == packets.DisconnectSessionTakenOver {
-				return lasting{errors.New("another bridge has taken over the session: give each a --share or a --client-id of its own")}
+				return lasting{errors.New("another bridge has taken over the session: give each a --client-id of its own")}
 			}
 			return fmt.Errorf("it has ended the connection: %s", p.Reason())
 		}
@@ -190,7 +182,7 @@ func (s *Source) read(ctx context.Context, c *conn) error {
 		}
 		toSend := acks
 		select {
-		case s.batches <- bridge.Batch{Messages: messages, Ack: func() { c.write(toSend) }, Unshared: s.unshared}:
+		case s.batches <- bridge.Batch{Messages: messages, Ack: func() { c.write(toSend) }}:
 		case <-ctx.Done(): // Reading goes on until the broker hangs up, so that no reset overtakes the last acknowledgements.
 		}
 		if messages, acks, size = nil, nil, 0; c.in.Buffered() == 0 {

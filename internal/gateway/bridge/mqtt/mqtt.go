@@ -33,8 +33,6 @@ type Options struct {
 	Filters []string
 	// ClientID names the session, in which the broker queues messages while the bridge is away. With none, there is no such queue.
 	ClientID string
-	// Made says that MakeSession has made that session.
-	Made bool
 
 	TLS                *tls.Config
 	Username, Password string
@@ -49,9 +47,6 @@ type Source struct {
 	done    chan struct{}
 	err     error // Why done is closed.
 
-	takesNothing bool // See MakeSession.
-	unshared     bool // The broker has lacked a session that was Made, so it may lack those of the other shares.
-
 	subscribed    chan struct{} // Closed at the first success.
 	wasSubscribed bool
 	up            atomic.Bool
@@ -64,22 +59,11 @@ type Source struct {
 type lasting struct{ error }
 
 // Open returns once the broker has taken the session.
-func Open(ctx context.Context, o Options) (*Source, error) { return open(ctx, o, false) }
-
-// MakeSession has the broker queue messages for a bridge that has yet to start. It acknowledges none.
-func MakeSession(ctx context.Context, o Options) error {
-	s, err := open(ctx, o, true)
-	if err == nil {
-		s.Close()
-	}
-	return err
-}
-
-func open(ctx context.Context, o Options, takesNothing bool) (*Source, error) {
+func Open(ctx context.Context, o Options) (*Source, error) {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s := &Source{
 		Options: o, batches: make(chan bridge.Batch), stop: stop, done: make(chan struct{}), subscribed: make(chan struct{}),
-		errorLog: rate.Sometimes{Interval: 10 * time.Second}, takesNothing: takesNothing,
+		errorLog: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	go s.stayConnected(life)
 	select {
