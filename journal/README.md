@@ -269,6 +269,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [860](860-one-mapping-from-records-to-rows.md) One mapping from records to rows
 - [861](861-a-bridge-acknowledges-last.md) A bridge from Kafka or MQTT acknowledges last
 - [1004](1004-an-mqtt-bridge-skips-nothing.md) An MQTT bridge skips nothing (the rest of B191)
+- [1005](1005-record-of-the-speed-of-ingest.md) The speed of imports and bridges, and variants of files
 - [923](923-the-writers-of-an-import-have-queues.md) The writers of an import have queues
 - [901](901-the-check-of-ingest.md) The check of ingest
 - [911](911-dates-without-separators.md) A date without separators is refused in any unit
