@@ -19,3 +19,18 @@ and loses its saving at a few thousand readings a second, which 928 put at a sev
 ## Wrong guess
 
 That the larger pieces of a split had lengthened the tail ([953](953-record-of-the-limits-under-disturbance.md)).
+
+## Result
+
+`tern bench hot-range --seed 43 --calm 2 --seconds 14`, in turn on a quiet machine of 32 cores:
+
+| | 82e4e8d6 | 37556a1a |
+| --- | --- | --- |
+| batch p99, ms | 21.9, 13.2, 15.4 | 20.7, 20.0, 20.9 |
+| scan p99 | 9.3, 3.1, 3.1 | 3.4, 3.2, 3.7 |
+| worst write | 43, 31, 31 | 38, 44, 38 |
+| spread, s | 2.9, 2.4, 2.1 | 1.8, 1.8, 3.0 |
+| moves | 64, 75, 47 | 27, 24, 22 |
+
+**The median batch p99 is still 5 ms above the old one.** A calm fleet has the same gap, which fits [the log's beat](821-a-beat-that-costs-no-throughput.md).
+On eight cores of a busy machine it was 42, 47 and 54 before this change, and 684, 24 and 21 with it. The 684 came as that machine's load tripled, and was not traced. `tern bench scale` was not run again.

@@ -79,6 +79,8 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [951](951-a-shorter-replay.md) What a shorter replay costs
 - [952](952-headroom-for-bulk-work.md) Headroom for bulk work
 - [953](953-record-of-the-limits-under-disturbance.md) The limits under disturbance
+- [1017](1017-where-a-recovery-under-load-goes.md) Where a recovery under load goes
+- [1018](1018-record-of-the-limits-at-the-release.md) The limits under faults and floods, at the release
 
 ## The log and the storage nodes
 
