@@ -10,6 +10,8 @@ A second reader tried to break [993](993-only-vouched-timestamps-expire.md), mos
 - **A read waited with no leader** (`TestExpiryUnderRandomPauses`, seed 718834428218). A paused server's records are always late for one that has the true count, but need not be late enough to end its stand-by.
   It now publishes after such a record: `sim.TestNoReadWaitsForAPausedServerThatPublishesTheTime`.
 - **The oracle refused a documented delay** (`TestExpiryUnderRandomClocks`, seed 342663813618). The clocks were 10.8 s slow, so a client's timestamp from 4 s before a failover fell within it. The oracle now allows for that.
+- **Trust in NTP counted an earlier pause with an outage** (`TestExpiryUnderRandomPauses`, seed 998919970605). The leader and the servers were paused for 0.85 s, and all rebooted 26 s later, before the time had followed the clocks.
+  A cell could go up to 1.75 s early. An outage is now trusted only if the clocks were within 0.25 s of the time before it: `clustertime.TestTrustInNTPDoesNotTakeAnEarlierPauseForPartOfAnOutage`.
 
 ## The changed tests
 
@@ -27,3 +29,5 @@ The two executions of 993 cannot be told apart. But early expiry is a choice the
 ## Left
 
 Steps are never dropped, and the death of a busy machine can add one. Nobody has measured a record with thousands. B176 is as it was.
+
+`accidents.TestTheNextVersionRollsIn` failed once on a crowded machine: the thawed server logged nothing for 60 s. The cause is not known.

@@ -138,7 +138,7 @@ func (j *judge) weigh(round round, trustNTP bool) {
 		j.Differs, j.ignored = 0, 0
 	}
 	if !j.Gap && v.mostHeard {
-		j.Synced = v.synced && abs(v.median-j.now()) <= maxOffset
+		j.Synced = v.synced && abs(v.median-j.now()) <= leastMove+v.blur // More may be a pause, and must not count with an outage.
 	} else if j.Gap && !waited {
 		j.Synced = false
 	}

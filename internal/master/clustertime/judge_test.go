@@ -235,6 +235,26 @@ func TestALongPauseIsASilenceInVersion4(t *testing.T) {
 	}
 }
 
+// The clocks have been set after a short pause of all, and the power fails before the time has followed them.
+func TestTrustInNTPDoesNotTakeAnEarlierPauseForPartOfAnOutage(t *testing.T) {
+	const pause, age = 850_000, time.Minute
+	r := newRig(3)
+	r.adopt(registry.Vouching, r.published)
+	r.pass(5)
+	stamp := r.now()
+	r.truth += pause
+	due := r.truth + age.Microseconds()
+	r.pass(20)
+	r.truth, r.boot = r.truth+5*second+second/2, r.boot+1
+	r.judge = resume(r.published, r.Time, r.readings()[0])
+	r.weigh(round{readings: r.readings()}, true)
+	for ; r.truth < due; r.pass(1) {
+		if r.published.Cutoff(age) > stamp {
+			t.Fatalf("the cell has expired %d µs early, by %+v", due-r.truth, r.published)
+		}
+	}
+}
+
 // The leader is paused with a server, which stamps a cell and vouches for it before the other machines' uptimes are read.
 func TestALeaderThatCatchesUpShortensNoLife(t *testing.T) {
 	const pause, age = 5 * time.Second, 4 * time.Second
