@@ -8,7 +8,7 @@ Every command begins `go test ./test/offsitebench -run - -benchtime 1x -timeout 
 | --- | --- | --- | --- |
 | a million readings a second for 30 minutes: under 60 s old, or 15 s if asked | 588,000 a second, and up to **216 s** old, on crowded cores. With cores to spare, 6.6 s in a run of 190 s. | missed in the only full run | `-bench Fleet/5s LONG` |
 | p99 within 10% | scans **+136%**, batches **+40%** | missed | `-bench 'Fleet/(none\|5s)' -rate 700000 -seconds 15 -fleet '--seed 71 --devices 1500 --idle 0' -server-flags '--log-bytes 256MiB'` |
-| the bucket hangs for 30 minutes: throughput within 3%, and no more log | In its first 19 minutes, at most 679 MB of log on a storage node. | not shown | `-bench Fleet/hung -rate 200000 LONG` |
+| the bucket hangs for 30 minutes: throughput within 3%, and no more log | 199,998 of 200,000 readings a second, and at most 740 MB of log on a storage node | met at a fifth of the rate | `-bench Fleet/hung -rate 200000 LONG` |
 | 120,000 full tablets serve within 120 s | 50 s, or 61 s with logs, in 967. Not repeated. | met, with forged rows | `-bench FullRows -servers 6` |
 | 2 and 20 GB restore within 20% | 1 GB: 2.5, 2.6, 2.9 s. 10 GB: 2.1, 2.5, 2.8 s. The medians differ by 7%. | met at half the sizes | `-bench TableSize -megabytes 1000,10000 -server-flags '--cache-bytes 256MiB'` |
 
@@ -35,6 +35,14 @@ Their tails were long: in the last, p99 was 122 ms for a scan and 87 for a batch
 The default of a point in 30 s has run only for 40 s.
 
 No leak showed. Memory, disk, merging debt and files per read levelled off. A server had at most 1.8 GB and about 190 open files.
+
+## The bucket that hangs
+
+This run shared those crowded cores, and so had a lower rate. There was no such run without a copy. The log is within 1% of the 734 MB that 967 saw without one, and under the 786 MB of the run above.
+Every answer was right, and the age rose with the clock to 1,805 s. The rate is a mean: writers were up to 65 s behind, and caught up.
+
+The benchmark found that memory and debt levelled off, but not disk or files per read. Both were higher in the last seven minutes, when the cores were free, and flat there: at most 2.6 GB, and 31 files.
+The run above had at most 6 files. Why was not looked into.
 
 ## The tails
 
