@@ -291,6 +291,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [983](983-the-check-of-the-offsite-copy.md) The check of the off-site copy
 - [1025](1025-the-check-of-the-offsite-targets.md) The check of the off-site copy's targets: on full cores it falls behind
 - [990](990-the-check-of-carried-records-and-the-copy.md) The promise check on carried records, crowds and the off-site copy
+- [1029](1029-the-check-of-the-releases-promises.md) The promise check of release 0.1.0
 
 ## Security
 
