@@ -13,6 +13,15 @@
 | e9060520 | 522004 | P40 |
 | 82854dda | 520008 | none |
 | a2741012 | 523001, twice at once on the same cores by mistake, and stopped | no verdict; P21 and P44 until then |
+| a2741012 | 523001 | P40, P41 |
+| a2741012 | 523002 | P21, P40 |
+| a2741012 | 523003 | P21, P40 |
+| a2741012 | 523004 | P21, P40 |
+| a2741012 | 523005 | P21, P40, P87 |
+| a2741012 | 523006 | none |
+
+No run with a verdict lost a write or gave a wrong answer. The mistake left time only for four runs at once on six cores each, which is too few, and nine faults were not dealt.
+The stalls at a2741012, of up to 25.6 s, and its breaches of P21 and P87, were not followed to their causes, and have no new test.
 
 ## The last fixes
 
