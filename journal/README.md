@@ -344,6 +344,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 ## Testing
 
 - [978](978-tests-that-failed-by-chance.md) Tests that failed by chance
+- [1033](1033-record-of-chance-failures-at-the-release.md) Tests that failed by chance before the release
 - [060](060-bugs-found-by-fault-tests.md) **Every bug that a fault test has found**
 - [050](050-a-checker-that-knows-no-code.md) A checker that knows no code
 - [051](051-reads-that-wait-together.md) Reads that wait together
