@@ -225,6 +225,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [992](992-record-of-speed-beside-clickhouse-and-pebble.md) Speed beside ClickHouse and Pebble
 - [1011](1011-record-of-the-main-job-beside-probes.md) The main job beside bare probes
 - [1012](1012-record-of-the-aims-for-real-traffic.md) The aims for real traffic: figures, floors and bottlenecks
+- [1039](1039-record-of-the-speed-of-the-release.md) The speed of release 0.1.0
 - [942](942-record-of-a-thousand-nodes-with-relays.md) A thousand nodes with relays and journals: 2 million readings a second on 42 cores
 - [943](943-two-thousand-writers-and-one-slow-machine.md) Two thousand writers and one slow machine
 - [944](944-a-cold-start-of-a-thousand-nodes.md) A cold start of a thousand nodes
