@@ -368,6 +368,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [460](460-the-check-on-eleven-machines.md) The check on eleven machines: no wrong answer, stalls of up to 2.3 s, and two faults in new fixes
 - [1037](1037-the-check-of-the-release-on-many-machines.md) The check of the release on many machines
 - [1038](1038-the-check-of-the-release-by-a-new-user.md) The check of the release by a new user
+- [1040](1040-the-check-of-upgrades-to-the-release.md) The check of upgrades to the release
 - [341](341-the-check-of-new-accidents.md) The check of new accidents: what failed after the first fixes, and what held
 - [790](790-the-check-of-instances-protection-and-addresses.md) The check of instances, protection and addresses: drops on a full cluster, and rules from a repeated copy
 - [791](791-the-check-of-imports-and-clones.md) The check of imports and clones: two gaps in the hold on a bucket, paths, and second headers
