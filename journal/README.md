@@ -595,3 +595,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [683](683-b183-a-late-replay-leaves-a-log-in-doubt.md) B183: a late replay of a journal leaves a log in doubt
 - [686](686-b186-a-late-worker-stalls-a-replay.md) B186: a recovery worker that gets its plan late stalls the replay
 - [687](687-b187-a-large-catalog-is-never-flushed-for-a-trim.md) B187: with a large catalog, a server that has let tablets go cannot trim its log
+- [2210](2210-b210-drop-under-way-emptied-a-protected-table.md) B210: A drop that was under way emptied a protected table
+- [2227](2227-b227-protected-beside-set.md) B227: `alter --protected --set` deleted history past the protection
+- [2228](2228-b228-age-limit-wiped-a-table.md) B228: A slip in a rule wiped an unprotected table
+- [2229](2229-b229-resumed-import-missed-dropped-rows.md) B229: A resumed import succeeded with rows missing

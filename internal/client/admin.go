@@ -47,6 +47,9 @@ func (c *Client) AlterTable(ctx context.Context, r *wire.AlterTableRequest) (*sc
 		ctx = confirming(ctx)
 	}
 	return onLatest(ctx, r.Name, c.target, func(table *schema.Table) (*schema.Table, error) {
+		if _, err := consent(ctx, table); err != nil {
+			return nil, err
+		}
 		aimed := *r
 		aimed.ID, aimed.Version = table.ID, table.Version
 		return toLeader(ctx, c, wire.AlterTable, &aimed, once)
@@ -110,7 +113,7 @@ func (c *Client) DropRows(ctx context.Context, name string, r keys.Range) error 
 	_, bounded := ctx.Deadline()
 	slow, progressed := 0, time.Now()
 	for todo, first := []keys.Range{r}, true; len(todo) > 0; first = false {
-		reply, err := c.dropOnce(ctx, table, todo[0], dropLimit<<min(max(slow-1, 0), maxDoublings))
+		reply, err := c.dropWithConsent(ctx, table, todo[0], dropLimit<<min(max(slow-1, 0), maxDoublings))
 		if err != nil && (first || errs.Is(err, errs.NotFound)) { // If the table is gone, no partial drop can be seen.
 			return err
 		}
@@ -133,13 +136,30 @@ func (c *Client) DropRows(ctx context.Context, name string, r keys.Range) error 
 	return nil
 }
 
+// dropWithConsent is dropOnce for the table's present definition, if ctx has a Guard.
+func (c *Client) dropWithConsent(ctx context.Context, table *schema.Table, r keys.Range, length time.Duration) (*wire.DropRowsReply, error) {
+	if guardOf(ctx) == nil {
+		return c.dropOnce(ctx, table, r, length)
+	}
+	return onLatest(ctx, table.Name, c.target, func(now *schema.Table) (*wire.DropRowsReply, error) {
+		if now.ID != table.ID {
+			return nil, errs.New(errs.NotFound, "table %q was dropped meanwhile", table.Name)
+		}
+		return c.dropOnce(ctx, now, r, length)
+	})
+}
+
 // dropOnce takes a ticket and sends one drop with it. Once it has returned, that can take no later write.
 func (c *Client) dropOnce(ctx context.Context, table *schema.Table, r keys.Range, length time.Duration) (*wire.DropRowsReply, error) {
+	version, err := consent(ctx, table)
+	if err != nil {
+		return nil, err
+	}
 	ticket, err := toLeader(ctx, c, wire.DropTicket, &wire.TableName{Name: table.Name}, repeatable)
 	if err != nil {
 		return nil, err
 	}
-	request, limit := &wire.DropRowsRequest{Name: table.Name, ID: table.ID, Range: r, Ticket: *ticket}, &late.Limit{Length: length}
+	request, limit := &wire.DropRowsRequest{Name: table.Name, ID: table.ID, Range: r, Ticket: *ticket, Version: version}, &late.Limit{Length: length}
 	reply, err := toLeader(late.WithLimit(ctx, limit), c, wire.DropRows, request, once)
 	if err != nil {
 		if !errs.KindOf(err).Refused() {

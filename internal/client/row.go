@@ -18,6 +18,9 @@ import (
 func (t *Table) CheckAndMutate(
 	ctx context.Context, row []byte, predicate *filter.Tree, then, otherwise []cell.Cell,
 ) (bool, error) {
+	if guardOf(ctx) != nil {
+		return true, t.mutateWithConsent(ctx, row, then)
+	}
 	reply, err := toOwner(ctx, t, row, wire.CheckAndMutate, func(id ids.Table) *wire.CheckAndMutateRequest {
 		return &wire.CheckAndMutateRequest{Table: id, Row: row, Predicate: predicate, Then: then, Else: otherwise}
 	})

@@ -264,7 +264,7 @@ func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.O
 	case order.Verb == control.Alter:
 		return tg.Alter(ctx, tablets, order.Table)
 	case order.Verb == control.DropRows:
-		return tg.DropRows(ctx, tablets, order.Range, order.Ticket, order.Validity)
+		return tg.DropRows(ctx, tablets, order.Range, order.Ticket, order.Version, order.Validity)
 	case order.Verb == control.Cancel:
 		return tg.CancelDrops(ctx, tablets, order.Ticket)
 	case order.Verb == control.Release && order.Direct:

@@ -96,6 +96,12 @@ func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutat
 				}
 			}
 		}
+		if request.Version != 0 {
+			if row.TableVersion() > request.Version {
+				return nil, errs.New(errs.Precondition, "the table was changed meanwhile: look at it again")
+			}
+			return request.Then, nil
+		}
 		cells := row.Cells(ctx, request.Predicate.Bounds())
 		defer cells.Close()
 		if reply.Matched, err = predicate.matches(cells, maxPredicateTime); reply.Matched {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 func (a *app) alterCommand() *cobra.Command {
@@ -18,7 +21,8 @@ func (a *app) alterCommand() *cobra.Command {
 		Use:   "alter TABLE",
 		Short: "Add, change or drop a table's families",
 		Long: `Change a table: all that is asked, or nothing. Drops come first, then additions, then new rules.
-It says what a new rule expires, which no later rule brings back. On a protected table, such a rule needs --force.
+It first says what a new rule expires, which no later rule brings back. Such a rule needs --force
+if the table is or becomes protected, or if it would delete most of a family's history.
 
 ` + ruleHelp,
 		Example: `  tern table alter readings --add alerts:versions=10 --set r:age=90d
@@ -35,7 +39,7 @@ It says what a new rule expires, which no later rule brings back. On a protected
 	var maxBytes int64
 	flags.Var(limitFlag{sizeFlag{&maxBytes}}, "max-bytes", maxBytesUsage)
 	dryRun := flags.Bool("dry-run", false, "only say what the rules of --set would expire")
-	force := addForce(cmd)
+	force := flags.Bool("force", false, "set a rule even if it deletes most of a family's history, or data of a protected table")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		change := alteration{table: args[0], dryRun: *dryRun, force: *force}
 		err := change.parseFamilies(*drop, *add, *set)
@@ -106,14 +110,21 @@ func named(family string) func(tern.Family) bool {
 }
 
 func (a *alteration) run(ctx context.Context, c *tern.Client, out *output) error {
-	lost, err := a.judgeRules(ctx, c)
-	if err == nil && !a.dryRun {
-		err = c.AlterTable(ctx, a.table, a.changes...)
-	}
-	if err != nil {
-		if len(lost) > 0 && !errors.Is(err, tern.ErrRefused) { // They are why it was stopped, or may have happened.
-			err = fmt.Errorf("%w\n%s", err, strings.Join(lost, "\n"))
+	var lost []string
+	guarded := client.WithGuard(ctx, func(table *schema.Table) error {
+		lost = expiries(table, a.rules)
+		if err := a.judgeRules(ctx, c, table, lost); err != nil {
+			return err
 		}
+		if a.dryRun {
+			return errDryRun
+		}
+		if !out.json {
+			out.lines(lost)
+		}
+		return out.flush()
+	})
+	if err := c.AlterTable(guarded, a.table, a.changes...); err != nil && !errors.Is(err, errDryRun) {
 		return err
 	}
 	result := struct {
@@ -123,11 +134,9 @@ func (a *alteration) run(ctx context.Context, c *tern.Client, out *output) error
 	out.either(result, func() {
 		if a.dryRun {
 			out.printf("Table %s was not altered: this is a dry run.\n", a.table)
+			out.lines(lost)
 		} else {
 			out.printf("Altered table %s.\n", a.table)
-		}
-		for _, line := range lost {
-			out.printf("%s\n", line)
 		}
 		if len(a.rules) > 0 && len(lost) == 0 {
 			out.printf("The change expires nothing that was kept before.\n")
@@ -136,24 +145,46 @@ func (a *alteration) run(ctx context.Context, c *tern.Client, out *output) error
 	return nil
 }
 
-// judgeRules returns the expiries of the new rules, and fails if the table's protection forbids them.
-func (a *alteration) judgeRules(ctx context.Context, c *tern.Client) ([]string, error) {
-	if len(a.rules) == 0 {
-		return nil, nil
+var errDryRun = errors.New("this is a dry run")
+
+func (o *output) lines(lines []string) {
+	for _, line := range lines {
+		o.printf("%s\n", line)
 	}
-	table, err := c.DescribeTable(ctx, a.table)
-	if err != nil {
-		return nil, err
-	}
+}
+
+// judgeRules fails if the new rules, whose expiries are lost, need --force and lack it.
+func (a *alteration) judgeRules(ctx context.Context, c *tern.Client, table *schema.Table, lost []string) error {
 	for _, f := range a.rules {
-		if !slices.ContainsFunc(table.Families, named(f.Name)) {
-			return nil, fmt.Errorf("table %q has no family %q", a.table, f.Name)
+		if table.Families.Find([]byte(f.Name)) == nil {
+			return fmt.Errorf("table %q has no family %q", a.table, f.Name)
 		}
 	}
-	lost := expiries(table, a.rules)
-	lifted := a.protected != nil && !*a.protected
-	if len(lost) > 0 && table.Protected && !lifted && !a.force && !a.dryRun {
-		return lost, errProtected(a.table)
+	if len(lost) == 0 || a.force || a.dryRun {
+		return nil
 	}
-	return lost, nil
+	refusal := errProtected(a.table)
+	if protected := cmp.Or(a.protected, &table.Protected); !*protected {
+		refusal = a.refuseWipe(ctx, c, table)
+	}
+	if refusal != nil {
+		return fmt.Errorf("%w\n%s", refusal, strings.Join(lost, "\n"))
+	}
+	return nil
+}
+
+// refuseWipe fails if a new rule would delete most of a family's history, or if that cannot be told.
+func (a *alteration) refuseWipe(ctx context.Context, c *tern.Client, table *schema.Table) error {
+	for _, f := range a.rules {
+		for _, t := range f.Rule.ExpiresBeyond(table.Families.Find([]byte(f.Name)).Rule) {
+			switch most, err := wipes(ctx, c.Table(a.table), f.Name, t); {
+			case err != nil:
+				return fmt.Errorf("nothing was changed, since family %s cannot be read to see what its rule would delete (%w): to set it all the same, add --force",
+					f.Name, err)
+			case most:
+				return fmt.Errorf("the rule would delete most of the history in family %s, so nothing was changed: if that is meant, add --force", f.Name)
+			}
+		}
+	}
+	return nil
 }

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 const protectedUsage = "refuse to drop the table or a family, and to delete its rows or tighten a rule without --force"
@@ -18,16 +22,17 @@ func addForce(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("force", false, "delete data even if the table is protected")
 }
 
-// checkUnprotected comes before a command that deletes rows or cells.
-func checkUnprotected(ctx context.Context, c *tern.Client, table string, force bool) error {
+// unlessProtected returns a context under which no row or cell of a protected table is deleted, unless that is forced.
+func unlessProtected(ctx context.Context, force bool) context.Context {
 	if force {
+		return ctx
+	}
+	return client.WithGuard(ctx, func(table *schema.Table) error {
+		if table.Protected {
+			return errProtected(table.Name)
+		}
 		return nil
-	}
-	schema, err := c.DescribeTable(ctx, table)
-	if err == nil && schema.Protected {
-		err = errProtected(table)
-	}
-	return err
+	})
 }
 
 func errProtected(table string) error {
@@ -35,7 +40,7 @@ func errProtected(table string) error {
 }
 
 // expiries says, in a line for each, what new rules expire that a table's present ones keep.
-func expiries(table tern.Schema, rules []tern.Family) (lines []string) {
+func expiries(table *schema.Table, rules []tern.Family) (lines []string) {
 	for _, f := range table.Families {
 		i := slices.IndexFunc(rules, func(next tern.Family) bool { return next.Name == f.Name })
 		if i < 0 {
@@ -64,6 +69,56 @@ func expiries(table tern.Schema, rules []tern.Family) (lines []string) {
 		lines = append(lines, line)
 	}
 	return lines
+}
+
+// sampledCells bounds the search for a column with many versions. One old cell is enough to judge an age limit.
+const sampledCells = 100_000
+
+// wipes reports whether a threshold would take most of the history that a family holds: all its cells,
+// or those of a history that is more than twice as long, in time or in versions, as what it keeps.
+func wipes(ctx context.Context, table *tern.Table, family string, t schema.Threshold) (bool, error) {
+	if t.Age == 0 {
+		return hasVersions(ctx, table, tern.InFamily(family), 2*min(t.Versions, sampledCells)+1)
+	}
+	between := func(from, until tern.Timestamp, versions int) (bool, error) {
+		if until <= 0 {
+			return false, nil
+		}
+		return hasVersions(ctx, table, tern.Chain(tern.InFamily(family), tern.Between(max(from, 0), until)), versions)
+	}
+	age := tern.Timestamp(t.Age.Microseconds())
+	cutoff := tern.At(time.Now()) - age
+	if long, err := between(0, cutoff-age, 2*min(t.Versions, sampledCells)+1); long || err != nil || t.Versions > 0 {
+		return long, err
+	}
+	if loses, err := between(0, cutoff, 1); !loses || err != nil {
+		return false, err
+	}
+	keeps, err := between(cutoff, tern.Forever, 1)
+	return !keeps, err
+}
+
+// hasVersions reports whether some column has so many versions, among the first cells that a filter lets through.
+func hasVersions(ctx context.Context, table *tern.Table, filter tern.Filter, versions int) (bool, error) {
+	var key, qualifier []byte
+	seen, inColumn := 0, 0
+	for c, err := range table.ScanCells(ctx, tern.All(), tern.Where(tern.Chain(filter, tern.StripValues())), tern.Once()) {
+		if errors.Is(err, tern.ErrRowRestarted) {
+			inColumn = 0
+			continue
+		} else if err != nil {
+			return false, err
+		}
+		if !bytes.Equal(c.Key, key) || !bytes.Equal(c.Qualifier, qualifier) {
+			key, qualifier, inColumn = append(key[:0], c.Key...), append(qualifier[:0], c.Qualifier...), 0
+		}
+		seen++
+		inColumn++
+		if inColumn == versions || seen == sampledCells {
+			break
+		}
+	}
+	return inColumn == versions, nil
 }
 
 // spellAge names the unit in full, since 6m is easily taken for six months.

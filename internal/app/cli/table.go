@@ -183,11 +183,11 @@ func (a *app) dropRowsCommand() *cobra.Command {
 		if bounded := len(rows.Start)+len(rows.End) > 0; err == nil && bounded == *all {
 			err = errors.New("say which rows to drop: give --prefix, or --start and --end, or else --all")
 		}
+		if err == nil && rows.Empty() {
+			err = errors.New("the range has no rows, since it stops before --end: to delete one row, use 'tern delete'")
+		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			if err := checkUnprotected(ctx, c, args[0], *force); err != nil {
-				return err
-			}
-			return out.done(c.DropRows(ctx, args[0], tern.Range(rows.Start, rows.End)), "Dropped the rows.")
+			return out.done(c.DropRows(unlessProtected(ctx, *force), args[0], tern.Range(rows.Start, rows.End)), "Dropped the rows.")
 		}, err
 	})
 }

@@ -122,10 +122,11 @@ func (a *app) deleteCommand() *cobra.Command {
 			deletes = append(deletes, tern.DeleteRow())
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			if err := checkUnprotected(ctx, c, args[0], *force); err != nil {
-				return err
+			if *force {
+				return out.done(c.Table(args[0]).Apply(ctx, key, deletes...), "Deleted.")
 			}
-			return out.done(c.Table(args[0]).Apply(ctx, key, deletes...), "Deleted.")
+			_, err := c.Table(args[0]).CheckAndMutate(unlessProtected(ctx, false), key, tern.Filter{}, deletes, deletes)
+			return out.done(err, "Deleted.")
 		}, errors.Join(keyErr, err)
 	})
 }

@@ -165,6 +165,8 @@ type Order struct {
 	Range   keys.Range
 	Ticket  ids.Ticket `cbor:",omitempty"` // Of a DropRows or a Cancel. It goes into the tablets' rows.
 	Keys    [][]byte
+	// Version, unless it is zero, keeps a DropRows from a tablet that has a later version of the table.
+	Version uint64 `cbor:",omitempty"`
 	// Validity says until when a DropRows may be applied, if its client has set a late.Limit.
 	Validity *late.Validity `cbor:"Terms,omitempty"`
 	// To is the next server of the tablets of a Release, if they have one. It opens them under Table.

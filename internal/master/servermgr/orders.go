@@ -131,6 +131,7 @@ func (*Stopped) Error() string { return "the drop's time is up" }
 //
 // A drop of rows passes over the tablets whose ticket is above its own, and returns their keys
 // with no error. The servers need not check that again: a ticket cannot rise within an epoch.
+// It also passes over those that were altered since its Version, which the servers do check again.
 func (sm *Manager) OrderAll(ctx context.Context, table ids.Table, within keys.Range, order control.Order) (keys.Set, error) {
 	todo := keys.Set{within}
 	var overtaken []keys.Range
@@ -233,7 +234,7 @@ func (sm *Manager) inPortions(table ids.Table, ranges, todo keys.Set) (portions 
 func setAsideOvertaken(rows []catalog.Row, drop control.Order, overtaken []keys.Range) ([]catalog.Row, []keys.Range) {
 	allowed := rows[:0]
 	for _, row := range rows {
-		if row.Ticket > drop.Ticket {
+		if row.AlteredSince(drop.Version) || row.Ticket > drop.Ticket {
 			overtaken = appendRange(overtaken, row.Range.Intersect(drop.Range))
 		} else {
 			allowed = append(allowed, row)

@@ -66,6 +66,9 @@ func Bare(at wire.Location) Row { return Row{Head: Head{Location: at}} }
 // Key returns the row's key in the catalog.
 func (h *Head) Key() []byte { return wire.CatalogKey(h.Table, h.Range.Start) }
 
+// AlteredSince reports whether the tablet has a later definition than a version of its table. Zero stands for any version.
+func (h *Head) AlteredSince(version uint64) bool { return version != 0 && h.Schema > version }
+
 // Valid reports whether h could be the head of a stored row.
 func (h *Head) Valid() bool {
 	return h.Version > 0 && !h.Range.Empty() && max(len(h.Range.Start), len(h.Range.End)) <= LongestKey(h.Table)

@@ -22,6 +22,7 @@ const (
 	ListTables   = rpc.Method[rpc.None, []schema.Table]("list-tables")
 	DropTicket   = rpc.Method[TableName, ids.Ticket]("drop-ticket")
 	DropRows     = rpc.Method[DropRowsRequest, DropRowsReply]("drop-rows")
+	LastDrop     = rpc.Method[TableName, ids.Ticket]("last-drop")          // The highest ticket that any of its tablets has.
 	CancelDrops  = rpc.Method[DropRowsRequest, rpc.None]("call-off-drops") // Those up to Ticket, in Range.
 	Flush        = rpc.Method[TableName, rpc.None]("flush")
 	Compact      = rpc.Method[TableName, rpc.None]("compact")
@@ -114,6 +115,8 @@ type DropRowsRequest struct {
 	// Ticket is from DropTicket, and is for one request. A caller may send none, and the
 	// master takes one for them when the request arrives.
 	Ticket ids.Ticket `cbor:",omitempty"`
+	// Version is as in AlterTableRequest. A tablet that gets a later one meanwhile is left, as Overtaken.
+	Version uint64 `cbor:",omitempty"`
 }
 
 // DropRowsReply says what is left of a drop.

@@ -65,6 +65,9 @@ type CheckAndMutateRequest struct {
 	Predicate *filter.Tree // Nil lets every cell through.
 	Then      []cell.Cell
 	Else      []cell.Cell
+	// Version, unless it is zero, takes the predicate's place, and the row is not read. Then is applied unless
+	// the table has a later version, which gives errs.Precondition. Servers of cluster version 5 ignore it.
+	Version uint64 `cbor:",omitempty"`
 }
 
 // CheckAndMutateReply says which list was applied.

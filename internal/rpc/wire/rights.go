@@ -47,6 +47,9 @@ func NeedOf(method string, request any) Need {
 	case string(Reduce):
 		return Need{Right: access.Read, ID: request.(*ReduceRequest).Table}
 	case string(CheckAndMutate):
+		if r := request.(*CheckAndMutateRequest); r.Version != 0 { // It tells nothing of the row.
+			return Need{Right: access.Write, ID: r.Table}
+		}
 		return Need{Right: access.ReadWrite, ID: request.(*CheckAndMutateRequest).Table}
 	case string(Modify):
 		return Need{Right: access.ReadWrite, ID: request.(*ModifyRequest).Table}
@@ -56,7 +59,7 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Any, ID: request.(*Location).Table}
 	case string(Unflushed):
 		return Need{Right: access.Any, ID: request.(*UnflushedRequest).Table}
-	case string(Describe):
+	case string(Describe), string(LastDrop):
 		return Need{Right: access.Any, Table: request.(*TableName).Name}
 	case string(GetDirectory), string(CheckHistory), string(ListTables): // Their handlers leave out other tables.
 		return Need{Right: access.Known, Table: access.All}

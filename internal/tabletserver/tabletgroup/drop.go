@@ -87,6 +87,7 @@ type waitingDrop struct {
 	epoch    uint64
 	rows     keys.Range
 	ticket   ids.Ticket
+	version  uint64 // As in control.Order.
 	validity *late.Validity
 	written  time.Duration // That of its tablet, when its rows were blocked.
 
@@ -136,10 +137,10 @@ func (tg *Group) refuseDrop(tab *tabletState, now, then tablet.Contents) error {
 // DropRows deletes a range from the tablets without rewriting their slices. It records
 // the ticket in the same commit. The master has compared it with the rows of these epochs.
 func (tg *Group) DropRows(
-	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, validity *late.Validity,
+	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, version uint64, validity *late.Validity,
 ) ([]int, error) {
 	defer tg.Late.Follow(validity)()
-	return tg.awaitCommit(ctx, tablets, waitingDrop{rows: rows, ticket: ticket, validity: validity})
+	return tg.awaitCommit(ctx, tablets, waitingDrop{rows: rows, ticket: ticket, version: version, validity: validity})
 }
 
 // CancelDrops voids the orders that are on their way, by a new epoch. The ticket keeps a master from giving earlier drops new ones.
@@ -212,6 +213,10 @@ func (tg *Group) takeDrops(tab *tabletState) (taken []*waitingDrop) {
 	tg.mu.Unlock()
 	then := tab.Data.Contents()
 	for _, d := range waiting {
+		if tab.Row().AlteredSince(d.version) {
+			d.end(errs.New(errs.Busy, "the table was altered while the drop waited"))
+			continue
+		}
 		next := d.apply(then)
 		if err := cmp.Or(tg.Late.Check(d.validity, 0), tg.refuseDrop(tab, then, next)); err != nil && !d.cancels {
 			d.end(err)

@@ -63,6 +63,7 @@ type tabletID struct {
 // gate lets requests through to a tablet.
 type gate struct {
 	families schema.Families
+	version  uint64 // Of the table, unless it is readOnly.
 	readOnly bool
 	// floor is nil until the first write. It depends on the tablet's age limits, and so lasts no longer than the gate.
 	floor atomic.Pointer[floor]
@@ -117,7 +118,7 @@ func compareTablets(a, b *tabletState) int { return maintenance.Compare(&a.Table
 
 // openGate needs Group.mu, unless tab is not in the layout yet.
 func (tab *tabletState) openGate() {
-	tab.gate.Store(&gate{families: sharedFamilies(tab.Row().Contents.Families)})
+	tab.gate.Store(&gate{families: sharedFamilies(tab.Row().Contents.Families), version: tab.Row().Schema})
 }
 
 var lastFamilies atomic.Pointer[schema.Families]

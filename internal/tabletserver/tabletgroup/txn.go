@@ -182,6 +182,9 @@ func (r Row) Tablet() keys.Range { return r.tab.Keys }
 // Families returns the table's families.
 func (r Row) Families() schema.Families { return r.gate.families }
 
+// TableVersion returns the version of the table. If that changes, the transaction does not commit.
+func (r Row) TableVersion() uint64 { return r.gate.version }
+
 // Cells returns a cursor, to be closed before the transaction is. Wanted is as in
 // tablet.ScanOptions.
 func (r Row) Cells(ctx context.Context, wanted *cell.Bounds) block.Cursor {

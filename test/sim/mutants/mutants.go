@@ -166,7 +166,7 @@ var mutants = []mutant{
 	},
 	{
 		"ignore the ticket of a drop of rows", "internal/master/servermgr/orders.go",
-		"if row.Ticket > drop.Ticket {", "if false {",
+		" || row.Ticket > drop.Ticket {", " {",
 		[]string{"TestALateDropSparesRowsWrittenAfterItsRepeat"},
 	},
 	{

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// Guard judges, by a table's definition, whether a change that deletes data may be made. The change is then made only while
+// the table has that very version. If it is altered first, the guard is asked again.
+type Guard func(*schema.Table) error
+
+type guardKey struct{}
+
+// WithGuard returns a context under which AlterTable, DropRows and CheckAndMutate heed a guard.
+// For CheckAndMutate the guard is the only condition: give it no predicate, and the same mutations twice.
+func WithGuard(ctx context.Context, g Guard) context.Context {
+	return context.WithValue(ctx, guardKey{}, g)
+}
+
+func guardOf(ctx context.Context) Guard {
+	g, _ := ctx.Value(guardKey{}).(Guard)
+	return g
+}
+
+// consent asks the guard of ctx, and returns the version for which its answer holds. With no guard that is zero: any.
+func consent(ctx context.Context, table *schema.Table) (version uint64, _ error) {
+	guard := guardOf(ctx)
+	if guard == nil {
+		return 0, nil
+	}
+	if err := guard(table); err != nil {
+		return 0, errs.New(errs.Precondition, "%w", err)
+	}
+	return table.Version, nil
+}
+
+// mutateWithConsent changes a row if the guard of ctx lets it.
+func (t *Table) mutateWithConsent(ctx context.Context, row []byte, cells []cell.Cell) error {
+	reply, err := onLatest(ctx, t.name, t.client.target, func(table *schema.Table) (*wire.CheckAndMutateReply, error) {
+		version, err := consent(ctx, table)
+		if err != nil {
+			return nil, err
+		}
+		return toOwner(WithTable(ctx, table.ID), t, row, wire.CheckAndMutate, func(id ids.Table) *wire.CheckAndMutateRequest {
+			return &wire.CheckAndMutateRequest{Table: id, Row: row, Then: cells, Else: cells, Version: version}
+		})
+	})
+	if err == nil {
+		t.client.directory.Wrote(reply.Logged)
+	}
+	return err
+}
