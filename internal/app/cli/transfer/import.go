@@ -55,7 +55,7 @@ type Import struct {
 	OnBad func(firstLine, lastLine int64, why error)
 	// OnPushback, if set, is told now and then why a server makes the writes wait. It may run beside OnBad.
 	OnPushback func(why error)
-	// OnNote, which Readings need, hears what the import has made of a header.
+	// OnNote hears what the import has made of a header, or of an earlier run.
 	OnNote func(note string)
 
 	// How far it has come, over all its runs. Expired counts those of Cells that had expired by their own timestamps.
@@ -133,6 +133,9 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 		return err
 	}
 	ctx = keepTo(ctx, earlier.TableID)
+	if earlier, err = im.surviving(ctx, earlier); err != nil {
+		return err
+	}
 	reading, stopReading := outlast(ctx, readGrace)
 	defer stopReading(nil)
 	text := newCutter(ctx, reading, in, im.layout())
@@ -169,6 +172,27 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 		err = fmt.Errorf("%w: %w", ctx.Err(), err)
 	}
 	return im.end(err)
+}
+
+// surviving returns an earlier run's progress, or else the beginning, if what it wrote may have been dropped since.
+func (im *Import) surviving(ctx context.Context, earlier checkpoint) (checkpoint, error) {
+	if im.ProgressFile == "" {
+		return earlier, nil
+	}
+	drops, err := im.Client.DropMark(ctx, im.Table)
+	if err != nil {
+		return earlier, err
+	}
+	if drops == earlier.Drops || earlier.Bytes == 0 {
+		earlier.Drops = drops
+		return earlier, nil
+	}
+	why := fmt.Sprintf("table %s has had rows dropped, or a family made, since the earlier run began", im.Table)
+	if im.stampsAsItReads() { // The lines that are left would get second versions.
+		return earlier, fmt.Errorf("%s: %s; to start afresh, delete that file", im.ProgressFile, why)
+	}
+	im.OnNote(why + ": every line is written again")
+	return checkpoint{Version: earlier.Version, Job: earlier.Job, TableID: earlier.TableID, Timestamp: earlier.Timestamp, Drops: drops}, nil
 }
 
 // watchRetries returns a context under which OnPushback is called, and the last failure that was retried is kept.

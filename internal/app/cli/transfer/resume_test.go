@@ -70,3 +70,32 @@ func (r rig) versions(table string) (all []string) {
 	}
 	return all
 }
+
+// B229.
+func TestBugAResumedImportWritesAgainWhatWasDropped(t *testing.T) {
+	r, broken := newRig(t), errors.New("the input broke off")
+	const first, rest = "key,f:v\na,1\nn,2\n", "z,3\n"
+	for name, drop := range map[string]func(table string) error{
+		"all":    func(table string) error { return r.client.DropRows(t.Context(), table, tern.All()) },
+		"prefix": func(table string) error { return r.client.DropRows(t.Context(), table, tern.Prefix([]byte("n"))) },
+		"family": func(table string) error {
+			return r.client.AlterTable(t.Context(), table, tern.DropFamily("f"), tern.AddFamily("f", tern.Rule{}))
+		},
+	} {
+		for _, stream := range []bool{false, true} {
+			job := r.job(fmt.Sprint(name, stream), CSV, []byte("m"))
+			run := func(in io.Reader) error {
+				return (&Import{Job: job, Timestamp: tern.ServerTime, Stream: stream, OnNote: func(string) {}}).Run(t.Context(), in)
+			}
+			if err := run(io.MultiReader(strings.NewReader(first), iotest.ErrReader(broken))); !errors.Is(err, broken) {
+				t.Fatal(err)
+			}
+			testkit.Check(t, drop(job.Table))
+			job.Resume = true
+			err := run(strings.NewReader(first + rest))
+			if cells := r.cells(job.Table); stream && !strings.Contains(fmt.Sprint(err), "rows dropped") || !stream && (err != nil || len(cells) != 3) {
+				t.Errorf("%s: the resumed import gave %v, and left %q", job.Table, err, cells)
+			}
+		}
+	}
+}

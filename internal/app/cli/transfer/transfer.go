@@ -61,7 +61,8 @@ type checkpoint struct {
 	Cells   int64  `json:"cells"`
 
 	// Of an import.
-	CRC       uint32         `json:"crc,omitzero"` // Of those bytes.
+	CRC       uint32         `json:"crc,omitzero"`   // Of those bytes.
+	Drops     tern.DropMark  `json:"drops,omitzero"` // From before the first write.
 	BadLines  int64          `json:"bad_lines,omitzero"`
 	Expired   int64          `json:"expired,omitzero"`   // Of Cells.
 	Timestamp tern.Timestamp `json:"timestamp,omitzero"` // For cells that have none.
