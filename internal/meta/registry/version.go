@@ -27,8 +27,10 @@ const (
 	Journals Version = 4
 	// Vouching adds clock.Record.VouchedFrom, from which a record gives other cutoffs. A cluster rolls to it from Oldest or Journals.
 	Vouching Version = 5
+	// Safeguards adds the records and calls that came after release 0.1.0. A cluster rolls to it from Oldest or any later version.
+	Safeguards Version = 6
 	// Latest is this program's.
-	Latest = Vouching
+	Latest = Safeguards
 )
 
 // ClusterVersion returns the cluster's version.
