@@ -397,6 +397,13 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return status, classified(err)
 }
 
+// StatusBeforeStop is the Status by which tern safe-to-stop judges. The master first calls every other master and server, and
+// if the node is a storage node, counts the files that rely on its copies. That can take a few seconds.
+func (c *Client) StatusBeforeStop(ctx context.Context, node string) (*Status, error) {
+	status, err := c.inner.StatusBeforeStop(ctx, node)
+	return status, classified(err)
+}
+
 // Settings returns the cluster's settings.
 func (c *Client) Settings(ctx context.Context) (*Settings, error) {
 	settings, err := c.inner.Settings(ctx)

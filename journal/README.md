@@ -599,3 +599,10 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2227](2227-b227-protected-beside-set.md) B227: `alter --protected --set` deleted history past the protection
 - [2228](2228-b228-age-limit-wiped-a-table.md) B228: A slip in a rule wiped an unprotected table
 - [2229](2229-b229-resumed-import-missed-dropped-rows.md) B229: A resumed import succeeded with rows missing
+- [2199](2199-b199-a-refill-skipped-a-file.md) B199: a refill skipped a file whose third copy was arriving
+- [2200](2200-b200-a-refill-skipped-an-open-log.md) B200: a refill skipped a live server's open segment
+- [2201](2201-b201-safe-to-stop-let-the-last-copy-go.md) B201: safe-to-stop let the node with a file's only copy go
+- [2216](2216-b216-check-counted-an-unfinished-copy.md) B216: tern check counted an unfinished copy as whole
+- [2238](2238-b238-a-dead-master-counted.md) B238: a dead master counted towards the quorum
+- [2294](2294-b294-a-frozen-writer-blocked-a-repair.md) B294: a frozen server kept a file at one copy
+- [2295](2295-b295-a-missing-open-segment.md) B295: a missing copy of an open segment was not rebuilt

@@ -263,6 +263,11 @@ func (c *Client) Status(ctx context.Context) (*wire.Status, error) {
 	return toLeader(ctx, c, wire.GetStatus, &rpc.None{}, repeatable)
 }
 
+// StatusBeforeStop is Status with what it takes to tell whether a node can be stopped.
+func (c *Client) StatusBeforeStop(ctx context.Context, node string) (*wire.Status, error) {
+	return toLeader(ctx, c, wire.GetStatusBeforeStop, &wire.NodeName{Name: node}, repeatable)
+}
+
 // Settings returns the cluster's settings.
 func (c *Client) Settings(ctx context.Context) (*wire.Settings, error) {
 	return toLeader(ctx, c, wire.GetSettings, &rpc.None{}, repeatable)

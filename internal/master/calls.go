@@ -34,7 +34,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.ForgetDisk, self, (*leader).forgetDisk)
 	handle(m, calls, wire.ConfirmRecovery, self, (*leader).confirmRecovery)
 	handle(m, calls, wire.ClaimBucket, self, (*leader).claimBucket)
-	handle(m, calls, wire.GetStatus, self, (*leader).status)
+	handle(m, calls, wire.GetStatusBeforeStop, self, (*leader).status)
 
 	wire.HandleReadClock(calls, m.Clock)
 	timeOf := func(l *leader) *clustertime.Service { return l.time }

@@ -125,7 +125,9 @@ func (l *leader) canRemove(ctx context.Context, name string) (running bool, _ er
 		return false, errs.New(errs.NotFound, "no master is named %.128q: tern status --all lists them", name)
 	}
 	running, rest := all[i].Up, len(all)-1
-	if up := len(slices.DeleteFunc(all, func(m wire.MasterStatus) bool { return !m.Up || m.Name == name })); 2*up <= rest {
+	all[i].Up = false // To wait for its answer would only age those of the others.
+	l.askMasters(ctx, all)
+	if up := len(slices.DeleteFunc(all, func(m wire.MasterStatus) bool { return !m.Up })); 2*up <= rest {
 		return false, errs.New(errs.Precondition,
 			"without %s, %d of %d masters would be running, which is no majority: start or remove those that are down, or add one", name, up, rest)
 	}

@@ -31,7 +31,10 @@ func (m *master) export(calls *rpc.Server) {
 	})
 }
 
-func (l *leader) status(ctx context.Context, _ *rpc.None) (*wire.Status, error) {
+func (l *leader) status(ctx context.Context, toStop *wire.NodeName) (*wire.Status, error) {
+	if toStop.Name != "" {
+		return l.statusBeforeStop(ctx, toStop.Name)
+	}
 	return l.statusWith(ctx, func(s *wire.Status) { l.replicationMgr.Status(ctx, s) })
 }
 

@@ -221,6 +221,9 @@ func (p *Peer) Buffer(n int) []byte {
 // It fails once the caller has hung up.
 func (p *Peer) Recv() ([]byte, error) { return p.session.receive() }
 
+// HangUp closes the connection, and so ends a Recv. Any goroutine may call it.
+func (p *Peer) HangUp() { _ = p.session.Close() }
+
 // RecvBy is Recv that fails at a time. The handler may still answer, but the connection is fit for no further call.
 func (p *Peer) RecvBy(deadline time.Time) ([]byte, error) {
 	s := p.session

@@ -20,13 +20,14 @@ func (a *app) safeToStopCommand() *cobra.Command {
 		Use:   "safe-to-stop NODE",
 		Short: "Say whether the cluster would go on serving without a node",
 		Long: `The exit code is 0 only if every tablet is served, and the other nodes could do without this one just now.
+A storage node may go once every file and log that it has is whole on two others.
 Run it before each step of a rolling restart. It reads no data, unlike tern check.`,
 		Example: "  tern safe-to-stop store-2 --wait 5m",
 	}
 	wait := cmd.Flags().Duration("wait", 0, "ask again until it is safe, for up to this long")
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
 		for deadline := time.Now().Add(*wait); ; {
-			status, err := c.Status(ctx)
+			status, err := c.StatusBeforeStop(ctx, args[0])
 			if err == nil {
 				err = safeToStop(status, args[0])
 			}
@@ -52,8 +53,16 @@ func safeToStop(s *tern.Status, node string) error {
 	if master && (len(others) == 0 || !s.OutsideEtcd && len(others) <= len(s.Masters)/2) {
 		reasons = append(reasons, fmt.Sprintf("only %d of %s would run", len(others), count(len(s.Masters), "master")))
 	}
-	if server && len(s.Servers) == 1 {
-		reasons = append(reasons, "it is the only server")
+	if server && !slices.ContainsFunc(s.Servers, func(v wire.ServerStatus) bool { return v.Name != node && !v.Silent }) {
+		reasons = append(reasons, "it is the only server that answers")
+	}
+	for _, v := range s.Servers {
+		if v.Silent && v.Tablets > 0 {
+			reasons = append(reasons, fmt.Sprintf("%s has %s, and does not answer", v.Name, count(v.Tablets, "tablet")))
+		}
+	}
+	if store >= 0 && s.Stores[store].Reliant > 0 {
+		reasons = append(reasons, count(s.Stores[store].Reliant, "file")+" would be left with fewer than two copies")
 	}
 	for _, other := range s.Stores {
 		switch {

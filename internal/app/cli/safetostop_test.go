@@ -27,6 +27,9 @@ func TestANodeIsSafeToStopOnlyIfTheOthersCanDoWithoutIt(t *testing.T) {
 		{"m1", func(s *tern.Status) { s.Masters, s.OutsideEtcd = s.Masters[:1], true }, "only 0 of 1 master"},
 		{"s1", func(*tern.Status) {}, ""},
 		{"s1", func(s *tern.Status) { s.Servers = s.Servers[:1] }, "the only server"},
+		{"s1", func(s *tern.Status) { s.Servers[1].Silent = true }, "the only server"},
+		{"m1", func(s *tern.Status) { s.Servers[1].Silent, s.Servers[1].Tablets = true, 1 }, "s2 has 1 tablet, and does not answer"},
+		{"a1", func(s *tern.Status) { s.Stores[0].Reliant = 2 }, "2 files would be left with fewer than two copies"},
 		{"x", func(*tern.Status) {}, "is named"},
 	} {
 		s := &tern.Status{

@@ -54,9 +54,9 @@ func Run(
 	if err != nil {
 		return nil, err
 	}
-	c.Problems = []string{}
+	c.Problems, c.known = []string{}, map[ids.Table]bool{ids.Catalog: true}
 	for _, table := range tables[1:] {
-		if !table.IsBackup() {
+		if c.known[table.ID] = true; !table.IsBackup() {
 			c.Tables++
 		}
 	}
@@ -88,6 +88,7 @@ type check struct {
 
 	wire.CheckReply
 	timeout  time.Duration
+	known    map[ids.Table]bool
 	readable []schema.Table // Those whose rows in the catalog could be read.
 }
 
@@ -247,6 +248,9 @@ func (c *check) checkFiles(ctx context.Context, span replication.Span) error {
 	}
 
 	// A file that is still needed now cannot have been collected during the audit.
+	if err := c.addNewTables(ctx); err != nil {
+		return err
+	}
 	clear(needed)
 	sound := map[ids.File]int{}
 	for _, fault := range faults {
@@ -266,6 +270,17 @@ func (c *check) checkFiles(ctx context.Context, span replication.Span) error {
 	}
 	c.report(slices.DeleteFunc(faults, func(p replication.Problem) bool { return !p.File.Segment && !needed[p.File.File] }))
 	return nil
+}
+
+// addNewTables adds those made since the check began. A new backup may be all that still needs a file.
+func (c *check) addNewTables(ctx context.Context) error {
+	tables, err := c.catalog.Tables(ctx, registry.Ready, registry.Kept)
+	for _, table := range tables {
+		if !c.known[table.ID] {
+			c.known[table.ID], c.readable = true, append(c.readable, table)
+		}
+	}
+	return err
 }
 
 func (c *check) eachFile(ctx context.Context, visit func(schema.Table, *catalog.Row, ids.File)) {

@@ -39,6 +39,8 @@ const (
 	AcceptLoss   = rpc.Method[NodeName, rpc.None]("accept-loss")
 	ConfirmTime  = rpc.Method[ConfirmTimeRequest, Overdue]("confirm-time")
 	GetStatus    = rpc.Method[rpc.None, Status]("status")
+	// GetStatusBeforeStop is the same call with the name of a node, for tern safe-to-stop.
+	GetStatusBeforeStop = rpc.Method[NodeName, Status](GetStatus)
 
 	ConfirmRecovery = rpc.Method[rpc.None, rpc.None]("confirm-recovery")
 	ClaimBucket     = rpc.Method[rpc.None, rpc.None]("claim-bucket")

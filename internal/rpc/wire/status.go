@@ -68,6 +68,8 @@ type MasterStatus struct {
 type ServerStatus struct {
 	Name string `json:"name"`
 	Addr string `json:"addr"`
+	// Silent says that it has not answered just now. Only GetStatusBeforeStop asks.
+	Silent bool `cbor:",omitempty" json:"silent,omitempty"`
 	Load
 }
 
@@ -124,4 +126,6 @@ type StoreStatus struct {
 	Unconfirmed bool  `json:"unconfirmed,omitempty"`
 	UsedBytes   int64 `json:"used_bytes"`
 	FreeBytes   int64 `json:"free_bytes"`
+	// Reliant counts the files that have fewer than two sound copies elsewhere. Only GetStatusBeforeStop sets it, for the node that it names.
+	Reliant int `cbor:",omitempty" json:"reliant_files,omitempty"`
 }

@@ -140,7 +140,7 @@ func (w *copies) Finish() error {
 	return nil
 }
 
-// awaitDurable waits until the file is on two nodes that are still in its volume.
+// awaitDurable waits until the file is on two nodes that are still in its volume, and not known to have left those disks.
 // The view that chose them may be old. But if etcd counts them in now, whoever
 // replaces one will list the volume afterwards, and so find the file and copy it.
 func (w *copies) awaitDurable() error {
@@ -156,7 +156,10 @@ func (w *copies) awaitDurable() error {
 		if err := refuseStandIns(volume, w.members[:]); err != nil {
 			return err
 		}
-		replaced := func(u *upload) bool { return !slices.Contains(volume.Stores[:], u.node.Name) }
+		replaced := func(u *upload) bool {
+			now := w.client.View().Node(u.node.Name)
+			return !slices.Contains(volume.Stores[:], u.node.Name) || now == nil || now.Disk != u.node.Disk
+		}
 		if weigh(slices.DeleteFunc(durable, replaced)) >= registry.Quorum {
 			return nil
 		}

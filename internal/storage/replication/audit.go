@@ -39,15 +39,10 @@ func (p Problem) String() string {
 
 // Audit has every copy of the needed sorted files and of the log segments in a
 // span read through. It returns the problems, fewest sound copies first, and hastens
-// their repair. A copy that is still being written is no problem. A sorted file that
-// is collected meanwhile will seem to be one.
+// their repair. A sorted file that is collected meanwhile will seem to have some.
 func (rm *Manager) Audit(ctx context.Context, span Span, needed []ids.File) (problems []Problem, _ error) {
 	defer rm.roundDue.Raise()
-	open, err := rm.openSegments(ctx, span) // First, so that one which closes now is not missed.
-	if err != nil {
-		return nil, err
-	}
-	segments, err := rm.closedSegments(ctx)
+	segments, err := rm.segments(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -60,19 +55,16 @@ func (rm *Manager) Audit(ctx context.Context, span Span, needed []ids.File) (pro
 	}
 	s := rm.collectUsage(ctx)
 	var mu sync.Mutex
-	note := func(found []Problem) {
+	parallel.Each(maxCalls, span.of(s.view), func(_ int, v files.Volume) {
+		var found []Problem
+		for _, subject := range rm.awaitWriters(ctx, s, v, rm.compile(ctx, s, v).subjects(sorted[v.ID], segments[v.ID])) {
+			rm.verify(ctx, subject)
+			rm.mendOpen(ctx, subject)
+			found = append(found, subject.problems()...)
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		problems = worst(append(problems, found...))
-	}
-	parallel.Each(maxCalls, open, func(_ int, seg registry.Segment) { note(rm.checkOpen(ctx, s, seg)) })
-	parallel.Each(maxCalls, span.of(s.view), func(_ int, v files.Volume) {
-		var found []Problem
-		for _, subject := range rm.compile(ctx, s, v).subjects(sorted[v.ID], segments[v.ID]) {
-			rm.verify(ctx, subject)
-			found = append(found, subject.problems()...)
-		}
-		note(found)
 	})
 	if len(problems) == 0 || len(problems) == MaxProblems {
 		return problems, ctx.Err()
@@ -80,7 +72,7 @@ func (rm *Manager) Audit(ctx context.Context, span Span, needed []ids.File) (pro
 	all, err := rm.term.AllSegments(ctx)
 	wanted := map[ids.File]bool{}
 	for _, seg := range all {
-		wanted[seg.File] = !seg.Closed || seg.Bytes > 0
+		wanted[seg.File] = mayHaveRecords(seg)
 	}
 	return slices.DeleteFunc(problems, func(p Problem) bool { return p.File.Segment && !wanted[p.File.File] }), err // Less the trimmed.
 }

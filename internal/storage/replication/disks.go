@@ -7,11 +7,9 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/files"
-	"github.com/terntables/tern/internal/storage/storefmt"
 )
 
 // A volume's record names the disk on which each member holds its files. A member that starts on another
@@ -62,10 +60,10 @@ func awaitsDisks(v files.Volume) bool {
 	return v.AllUnconfirmed() || v.Suspended() && !slices.ContainsFunc(v.Nodes[:], sound)
 }
 
-// filledDisks returns the disks that hold a volume's files. A stand-in is among them once it lacks nothing that
-// the other nodes could give it. One of those must be a sound member, and all that are not gone must have been listed.
-// Members that are all back on their confirmed folders need no sound one: between them they have all that was acknowledged.
-func (rm *Manager) filledDisks(vl *volumeListing, v files.Volume, subjects []*subject) [registry.Copies]string {
+// filledMembers says of each member whether it lacks nothing that the other nodes could give it, now or once its writer is done.
+// One of those must be a sound member, and all that are not gone must have been listed. Members that are all back on their
+// confirmed folders need no sound one: between them they have all that was acknowledged.
+func (rm *Manager) filledMembers(vl *volumeListing, v files.Volume, subjects []*subject, overdue func(*subject) bool) (filled [registry.Copies]bool) {
 	standIns, soundMembers, unheard := v.StandIns(), 0, 0
 	for i, n := range v.Keepers() {
 		switch {
@@ -78,61 +76,44 @@ func (rm *Manager) filledDisks(vl *volumeListing, v files.Volume, subjects []*su
 	}
 	allBack := !slices.ContainsFunc(v.Nodes[:], (*files.Node).Unconfirmed) &&
 		!slices.ContainsFunc(vl.listings[:registry.Copies], func(l listing) bool { return l.err != nil })
-	disks, doomed := v.Disks, *rm.doomed.Load()
 	for i, n := range v.Nodes {
-		if slices.Contains(standIns, n) {
-			lacks := func(s *subject) bool {
-				return s.copies[i].fault != "" && s.sound() > 0 && !s.writing && !doomed[s.name.File]
-			}
-			filled := (soundMembers > 0 || allBack) && unheard == 0 && vl.listings[i].err == nil && !vl.lacksOpen[i] && !slices.ContainsFunc(subjects, lacks)
-			if !rm.refilled(n, v.ID, filled) {
-				continue
-			}
+		lacks := func(s *subject) bool {
+			// What a writer has just begun to send to this folder was never on the earlier one, and under load there is always some.
+			absent := s.lackedBy(n) || s.faultOn(n) == Arriving && overdue(s)
+			return absent && !s.open() && !rm.isDoomed(s) && (s.unfinished() || s.mendable() && !rm.resting(s))
 		}
-		disks[i] = n.Disk
+		filled[i] = (soundMembers > 0 || allBack) && unheard == 0 && vl.listings[i].err == nil && !vl.lacksOpen[i] && !slices.ContainsFunc(subjects, lacks)
+	}
+	return filled
+}
+
+// filledDisks returns the disks that hold a volume's files. A stand-in is among them once it is filled in all its volumes. Until
+// then no record names it, so that the node can go back to its own disk and be a sound member at once.
+func (rm *Manager) filledDisks(v files.Volume) [registry.Copies]string {
+	disks, view := v.Disks, rm.files.View()
+	for i, n := range v.Nodes {
+		unfilled := func(v files.Volume) bool { return slices.Contains(v.StandIns(), n) && !rm.findingOf(v).fills(n) }
+		if !slices.Contains(v.StandIns(), n) || view.Node(n.Name) == n && !unfilled(v) && !slices.ContainsFunc(view.Volumes, unfilled) {
+			disks[i] = n.Disk
+		}
 	}
 	return disks
 }
 
-// strandedSegments returns the open segments that may stay open while the disks that have them are replaced. As a rule a writer closes a segment
-// that has lost a copy, and a repair follows. But in a suspended volume it may have nowhere to go on, and a dead writer's seal may have to wait.
-func (rm *Manager) strandedSegments(ctx context.Context, view *files.View) ([]registry.Segment, error) {
-	if !slices.ContainsFunc(view.Nodes, view.StandsIn) {
-		return nil, nil
-	}
-	open, err := rm.openSegments(ctx, Everything())
-	if err != nil {
-		return nil, err
-	}
-	incarnations, err := rm.term.Incarnations(ctx)
-	alive := map[ids.Incarnation]bool{}
-	for _, incarnation := range incarnations {
-		alive[incarnation.ID] = incarnation.Fate == registry.Alive
-	}
-	return slices.DeleteFunc(open, func(seg registry.Segment) bool {
-		v, _ := view.Volume(seg.File.Volume)
-		return alive[seg.File.Writer] && !v.Suspended()
-	}), err
-}
-
-// refillOpenSegments copies some open segments to their volume's stand-ins, and says for which members that has failed.
-func (rm *Manager) refillOpenSegments(ctx context.Context, vl *volumeListing, v files.Volume, segments []registry.Segment) (failed [registry.Copies]bool) {
+// refillOpenSegments copies the open segments to a volume's stand-ins, and says for which members that has failed. As a rule a writer closes
+// a segment that has lost a copy, and a repair follows. But it may be paused or have nowhere to go on, and a dead writer's seal may have to wait.
+func (rm *Manager) refillOpenSegments(ctx context.Context, v files.Volume, subjects []*subject) (failed [registry.Copies]bool) {
 	for _, target := range v.StandIns() {
 		i := slices.Index(v.Nodes[:], target)
-		failed[i] = vl.listings[i].err != nil
-		for _, seg := range segments {
+		for _, s := range subjects {
 			// A seal must find a holder's own disk as it is, with any sign of a loss.
-			ownDisk := slices.ContainsFunc(seg.Holders[:], func(h registry.Holder) bool { return h.Disk == target.Disk })
-			if failed[i] || seg.File.Volume != v.ID || ownDisk {
+			ownDisk := slices.ContainsFunc(s.segment.Holders[:], func(h registry.Holder) bool { return h.Disk == target.Disk })
+			if failed[i] || !s.open() || ownDisk || s.faultOn(target) == OutOfReach {
 				continue
 			}
-			s := &subject{name: storefmt.Segment(seg.File, seg.Group), first: seg.First, bytes: storefmt.NoLimit}
-			var holders []*files.Node
-			for j, l := range vl.listings {
-				if _, found := l.entries[s.name]; found && j != i {
-					holders = append(holders, vl.nodes[j])
-				}
-			}
+			holders := slices.DeleteFunc(slices.Clone(s.nodes), func(n *files.Node) bool {
+				return n == target || s.faultOn(n) == Missing || s.faultOn(n) == OutOfReach
+			})
 			if len(holders) > 0 {
 				copying, cancel := context.WithTimeout(ctx, longestRest) // The round waits for it.
 				_, err := rm.mend(copying, s, target, holders)
@@ -144,38 +125,36 @@ func (rm *Manager) refillOpenSegments(ctx context.Context, vl *volumeListing, v 
 	return failed
 }
 
-// refill is the volumes in which one run of a stand-in has been found to lack nothing.
-type refill struct {
-	run     registry.Run
-	volumes map[ids.Volume]bool
+// makesUpForEarlierDisks reports whether every volume has been found to do without the disks that a node has left.
+// That takes in the volumes that went to other nodes while it was away. No record says which those are, so all that are moving count.
+func (rm *Manager) makesUpForEarlierDisks(view *files.View, n *files.Node) bool {
+	return !view.StandsIn(n) && !slices.ContainsFunc(view.Volumes, func(v files.Volume) bool {
+		found := rm.findingOf(v)
+		switch {
+		case found == nil, slices.ContainsFunc(found.open, func(seg registry.Segment) bool { return lostOnlyOn(view, seg, n) }):
+			return true
+		case slices.Contains(v.Nodes[:], n):
+			return !found.fills(n)
+		}
+		return v.Former != nil && found.rebuilding
+	})
 }
 
-// refilled notes whether a stand-in has been filled in one volume, and reports whether it has been in all. Until
-// then no record names it, so that the node can go back to its own disk and be a sound member at once.
-func (rm *Manager) refilled(n *files.Node, volume ids.Volume, filled bool) bool {
-	rm.mu.Lock()
-	defer rm.mu.Unlock()
-	r := rm.refills[n.Name]
-	if r.run != n.Run {
-		r = refill{n.Run, map[ids.Volume]bool{}}
-		rm.refills[n.Name] = r
-	}
-	news := filled && !r.volumes[volume]
-	r.volumes[volume] = r.volumes[volume] || filled
-	view := rm.files.View()
-	all := view.Node(n.Name) == n && r.volumes[volume] &&
-		!slices.ContainsFunc(view.Volumes, func(v files.Volume) bool { return !r.volumes[v.ID] && slices.Contains(v.StandIns(), n) })
-	if all && news {
-		rm.roundDue.Raise() // For its other volumes.
-	}
-	return all
+// lostOnlyOn reports whether, of the disks that an open segment was written to, just a node's has been replaced. No copy makes up for
+// that, since a seal believes only those disks: one more would leave the log's end in doubt. Once it is, there is nothing to wait for.
+func lostOnlyOn(view *files.View, seg registry.Segment, n *files.Node) bool {
+	replaced := slices.DeleteFunc(seg.Holders[:], func(h registry.Holder) bool {
+		holder := view.Node(h.Name)
+		return holder == nil || holder.Disk == h.Disk
+	})
+	return len(replaced) == 1 && replaced[0].Name == n.Name && replaced[0].Run != 0
 }
 
 // confirmReplaceable confirms the refilled folders of the nodes that ask for that. One that is Behind could give masters that have been
 // replaced their say again. So it waits until every node that could know better has answered, or a person has given that up.
 func (rm *Manager) confirmReplaceable(ctx context.Context, s *usageReport) {
 	for _, n := range s.view.Nodes {
-		if !n.Replaceable || !n.Unconfirmed() || !n.Running() || s.view.StandsIn(n) {
+		if !n.Replaceable || !n.Unconfirmed() || !n.Running() || !rm.makesUpForEarlierDisks(s.view, n) {
 			continue
 		}
 		unheard := func(other *files.Node) bool { return s.usage[other.Name] == nil && !other.Forgotten() }

@@ -2,13 +2,17 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/storefmt"
+	"github.com/terntables/tern/internal/storage/storerpc"
 )
 
 // CanSpare fails unless the other storage nodes could keep three copies of everything.
@@ -40,6 +44,10 @@ func (rm *Manager) Held(ctx context.Context, name string) (held wire.Drainage, _
 	if err != nil {
 		return held, err
 	}
+	tails, err := rm.term.Tails(ctx) // After the segments, since each is recorded before its segment is forgotten.
+	if err != nil {
+		return held, err
+	}
 	usage, err := rm.usage(ctx, n)
 	logs := rm.list(ctx, n, 0)
 	if err != nil || logs.err != nil {
@@ -49,14 +57,60 @@ func (rm *Manager) Held(ctx context.Context, name string) (held wire.Drainage, _
 		held.Files, held.Bytes = held.Files+h.Files, held.Bytes+h.Bytes
 	}
 	for _, seg := range segments {
-		if e, found := logs.entries[storefmt.Segment(seg.File, seg.Group)]; found && (!seg.Closed || seg.Bytes > 0) {
+		if e, found := logs.entries[storefmt.Segment(seg.File, seg.Group)]; found && mayHaveRecords(seg) {
 			held.Files, held.Bytes = held.Files+1, held.Bytes+e.Bytes
 		}
 		if !seg.Closed && slices.Contains(seg.Witnesses[:], name) { // A seal may need its notes. The log is about to name another.
 			held.Files++
 		}
 	}
+	for _, t := range tails {
+		if _, found := logs.entries[nameOf(t)]; t.Node != name || !found && t.Disk != n.Disk {
+			continue
+		}
+		if held.Files++; t.Records > 0 {
+			held.WaitsFor = fmt.Sprintf("no other node has the last records in data/%v%s: save that file if you want them, and remove it",
+				nameOf(t), storerpc.KeptSuffix)
+		}
+	}
 	return held, nil
+}
+
+// ReliantOn lists a node's volumes, and counts the files and log segments that have fewer than two sound copies without its own.
+func (rm *Manager) ReliantOn(ctx context.Context, name string) (int, error) {
+	if rm.files.View().Node(name) == nil {
+		return 0, nil
+	}
+	segments, err := rm.segments(ctx)
+	if err != nil {
+		return 0, err
+	}
+	usage := rm.collectUsage(ctx)
+	n := usage.view.Node(name)
+	var reliant atomic.Int64
+	err = parallel.Try(ctx, maxCalls, usage.view.Volumes, func(ctx context.Context, v files.Volume) error {
+		if !slices.Contains(usage.nodesOf(v), n) {
+			return nil
+		}
+		vl := rm.compile(ctx, usage, v)
+		if i := slices.Index(vl.nodes, n); vl.listings[i].err != nil && usage.usage[name] != nil {
+			return errs.New(errs.Busy, "storage node %s has not listed its files: %w", name, vl.listings[i].err)
+		}
+		others := slices.DeleteFunc(slices.Clone(v.Keepers()), func(other *files.Node) bool { return other == n })
+		safe := func(s *subject) bool {
+			// A file that has no finished copy has not been committed.
+			return s.soundOn(others) >= registry.Quorum || s.faultOn(n) == Missing || s.unfinished() && s.count(Arriving) >= registry.Quorum
+		}
+		doubtful := slices.DeleteFunc(vl.subjects(vl.present(), segments[v.ID]), safe)
+		rm.lookAgain(ctx, usage, v, doubtful) // The nodes are not listed at one instant.
+		for _, s := range rm.awaitWriters(ctx, usage, v, slices.DeleteFunc(doubtful, safe)) {
+			if !safe(s) && rm.stillWanted(ctx, s) {
+				reliant.Add(1)
+			}
+		}
+		return ctx.Err()
+	})
+	return int(reliant.Load()), err
 }
 
 func silentWhileDrained(n *files.Node) error {

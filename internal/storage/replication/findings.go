@@ -23,12 +23,36 @@ const (
 
 var errNoCopy = errors.New("no node has a sound copy")
 
-// finding is what the latest round learned of a volume, and could not put right. Manager.mu guards it.
+// finding is what the latest round learned of a volume. Only its failures change, under Manager.mu.
 type finding struct {
-	heard    bool              // Each node that may have its files has listed them, or is lost.
-	unsound  map[ids.File]bool // Sorted files that were listed, but with no sound copy.
-	homeless int               // Files that lack a copy because a member is lost or full.
+	members    [registry.Copies]*files.Node // The runs that it is true of.
+	former     *files.Node                  // The same.
+	heard      bool                         // Each node that may have its files has listed them, or is lost.
+	filled     [registry.Copies]bool        // As from filledMembers.
+	rebuilding bool                         // Some file may have fewer than three copies on its keepers, and a member that is not gone lacks it.
+	open       []registry.Segment
+	unsound    map[ids.File]bool // Sorted files that were listed, but with no sound copy.
+	homeless   int               // Files that lack a copy because a member is lost or full.
+	// awaiting has the files that have a sound copy, and await their writers for another. overdue counts
+	// those that did so in the round before too, unless they count as repairs.
+	awaiting map[storefmt.Name]bool
+	overdue  int
 	failures map[storefmt.Name]failure
+}
+
+// findingOf returns nil unless a round has listed the volume with the keepers that it has now, in their present runs.
+func (rm *Manager) findingOf(v files.Volume) *finding {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	if found := rm.findings[v.ID]; found != nil && found.members == v.Nodes && (v.Former == nil || found.former == v.Former) {
+		return found
+	}
+	return nil
+}
+
+// fills reports whether a member has been found to be filled.
+func (f *finding) fills(n *files.Node) bool {
+	return f != nil && f.filled[slices.Index(f.members[:], n)]
 }
 
 // failure is that of every attempt to repair a file, from first to last.
@@ -43,15 +67,35 @@ func (f failure) again(err error) failure {
 }
 
 // noteFindings replaces those of a volume. It keeps the failures of the repairs that are still due.
-func (rm *Manager) noteFindings(volume ids.Volume, vl *volumeListing, subjects, repairs []*subject) {
-	next := &finding{heard: true, unsound: map[ids.File]bool{}, failures: map[storefmt.Name]failure{}}
+func (rm *Manager) noteFindings(v files.Volume, vl *volumeListing, subjects, repairs []*subject) {
+	rm.mu.Lock()
+	last := cmp.Or(rm.findings[v.ID], new(finding))
+	rm.mu.Unlock()
+	next := &finding{
+		members: v.Nodes, former: v.Former, heard: true,
+		unsound: map[ids.File]bool{}, awaiting: map[storefmt.Name]bool{}, failures: map[storefmt.Name]failure{},
+	}
 	for i, n := range vl.nodes {
 		next.heard = next.heard && (vl.listings[i].err == nil || rm.gone(n))
 	}
+	next.rebuilding = !next.heard
+	next.filled = rm.filledMembers(vl, v, subjects, func(s *subject) bool { return last.awaiting[s.name] })
 	var lostSegments []storefmt.Name
 	for _, s := range subjects {
-		if s.whole() || s.writing {
+		if s.sound() > 0 && s.awaitsWriter() {
+			if next.awaiting[s.name] = true; last.awaiting[s.name] && !slices.Contains(repairs, s) {
+				next.overdue++
+			}
+		}
+		if s.open() {
+			next.open = append(next.open, s.segment)
+		}
+		if s.whole() || s.open() || s.unfinished() {
 			continue
+		}
+		awaitsCopy := func(n *files.Node) bool { return s.lackedBy(n) && !rm.gone(n) }
+		if s.sound() > 0 && s.soundOn(v.Keepers()) < registry.Copies && slices.ContainsFunc(v.Nodes[:], awaitsCopy) && !rm.isDoomed(s) {
+			next.rebuilding = true
 		}
 		if s.sound() == 0 && !s.name.Segment {
 			next.unsound[s.name.File] = true
@@ -64,7 +108,6 @@ func (rm *Manager) noteFindings(volume ids.Volume, vl *volumeListing, subjects, 
 	}
 	rm.mu.Lock()
 	defer rm.mu.Unlock()
-	last := cmp.Or(rm.findings[volume], new(finding))
 	for _, s := range repairs {
 		if f, failed := last.failures[s.name]; failed {
 			next.failures[s.name] = f
@@ -73,11 +116,11 @@ func (rm *Manager) noteFindings(volume ids.Volume, vl *volumeListing, subjects, 
 	for _, name := range lostSegments {
 		next.failures[name] = last.failures[name].again(errNoCopy)
 	}
-	rm.findings[volume] = next
+	rm.findings[v.ID] = next
 }
 
 func (s *subject) homelessOn(n *files.Node) bool {
-	return s.copies[slices.Index(s.nodes, n)].fault != "" && (n.Lost() || n.Condition().Full)
+	return s.lackedBy(n) && (n.Lost() || n.Condition().Full)
 }
 
 // noteRepair is told how one has ended. A sorted file with no sound copy is then left alone for a while, since each attempt reads it many times.
@@ -99,7 +142,8 @@ func (rm *Manager) noteRepair(s *subject, began time.Time, err error) {
 func (rm *Manager) resting(s *subject) bool {
 	rm.mu.Lock()
 	defer rm.mu.Unlock()
-	return s.sound() == 0 && time.Now().Before(rm.findings[s.name.File.Volume].failures[s.name].retry)
+	found := rm.findings[s.name.File.Volume]
+	return found != nil && s.sound() == 0 && time.Now().Before(found.failures[s.name].retry)
 }
 
 // NoteVerified is told of each file in the bucket that a check has read through. Nothing else finds damage there.
@@ -124,13 +168,19 @@ func (rm *Manager) Unreadable(f ids.File, listed bool) bool {
 }
 
 // reportRepairs counts also the copies that cannot be rebuilt, so that the count does not fall while they are missing.
-func (rm *Manager) reportRepairs(to *wire.Status) {
+// A volume whose stand-in has yet to be listed counts as one.
+func (rm *Manager) reportRepairs(to *wire.Status, view *files.View) {
+	var owed, homeless, stuck int
+	for _, v := range view.Volumes {
+		if len(v.StandIns()) > 0 && rm.findingOf(v) == nil {
+			owed++
+		}
+	}
 	rm.mu.Lock()
 	defer rm.mu.Unlock()
-	var owed, homeless, stuck int
 	var example string
 	for volume, found := range rm.findings {
-		owed, homeless = owed+max(rm.owed[volume], len(found.failures)), homeless+found.homeless
+		owed, homeless = owed+max(rm.owed[volume], len(found.failures))+found.overdue, homeless+found.homeless
 		for name, f := range found.failures {
 			if f.last.Sub(f.first) >= stuckAfter {
 				stuck, example = stuck+1, max(example, fmt.Sprintf("%v: %.300q", name, f.err))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -60,11 +59,7 @@ func (rm *Manager) keepHealing(ctx context.Context) {
 
 // startJobs works on all volumes at once. Each node paces what is copied to it.
 func (rm *Manager) startJobs(ctx context.Context, s *usageReport, jobs *sync.WaitGroup) {
-	stranded, err := rm.strandedSegments(ctx, s.view) // First, or a segment that closes meanwhile would be in neither list.
-	if err != nil {
-		return
-	}
-	segments, err := rm.closedSegments(ctx)
+	segments, err := rm.segments(ctx)
 	if err != nil {
 		return
 	}
@@ -73,8 +68,9 @@ func (rm *Manager) startJobs(ctx context.Context, s *usageReport, jobs *sync.Wai
 			return
 		}
 		vl := rm.compile(ctx, s, v)
-		vl.lacksOpen = rm.refillOpenSegments(ctx, vl, v, stranded)
-		j := rm.plan(vl, v, segments[v.ID])
+		subjects := vl.subjects(vl.present(), segments[v.ID])
+		vl.lacksOpen = rm.refillOpenSegments(ctx, v, subjects)
+		j := rm.plan(vl, v, subjects)
 		jobs.Go(func() {
 			defer rm.end(v.ID)
 			rm.work(ctx, j)
@@ -84,25 +80,26 @@ func (rm *Manager) startJobs(ctx context.Context, s *usageReport, jobs *sync.Wai
 
 // plan looks at every file that is there, needed or not. Healing therefore goes on
 // when the catalog cannot be read, and covers files that are yet to be committed.
-func (rm *Manager) plan(vl *volumeListing, v files.Volume, segments []registry.Segment) *job {
+func (rm *Manager) plan(vl *volumeListing, v files.Volume, subjects []*subject) *job {
 	j := &job{volume: v, strays: map[*files.Node][]storefmt.Name{}, settled: v.Former != nil && !v.AllUnconfirmed()}
 	for i, n := range v.Keepers() {
 		if vl.listings[i].err != nil && (i < registry.Copies || !rm.gone(n)) {
 			j.settled = false
 		}
 	}
-	subjects := vl.subjects(slices.Collect(maps.Keys(vl.sorted())), segments)
-	j.disks = rm.filledDisks(vl, v, subjects)
 	for _, s := range subjects {
+		// A file that is merely on its way to a member holds up no move, unless the former member has it.
+		lacking := slices.ContainsFunc(v.Nodes[:], s.lackedBy) || !s.whole() && v.Former != nil && s.faultOn(v.Former) == ""
 		switch {
-		case s.uneven || !s.whole() && s.mendable():
+		case s.open():
+		case s.uneven || lacking && s.mendable():
 			j.settled = false
-			if !s.writing && (s.uneven || slices.ContainsFunc(v.Nodes[:], s.wants)) {
+			if s.uneven || slices.ContainsFunc(v.Nodes[:], s.wants) {
 				j.repairs = append(j.repairs, s)
 			}
-		case s.whole() && !s.writing && !v.AllUnconfirmed(): // Or else a stray may be the only copy on a confirmed folder.
+		case s.whole() && !v.AllUnconfirmed(): // Or else a stray may be the only copy on a confirmed folder.
 			for i := registry.Copies; i < len(vl.nodes); i++ {
-				if _, found := vl.listings[i].entries[s.name]; found {
+				if e, found := vl.listings[i].entries[s.name]; found && !e.Writing {
 					j.strays[vl.nodes[i]] = append(j.strays[vl.nodes[i]], s.name)
 				}
 			}
@@ -110,7 +107,8 @@ func (rm *Manager) plan(vl *volumeListing, v files.Volume, segments []registry.S
 	}
 	slices.SortStableFunc(j.repairs, func(a, b *subject) int { return a.sound() - b.sound() })
 	rm.owe(v.ID, len(j.repairs))
-	rm.noteFindings(v.ID, vl, subjects, j.repairs)
+	rm.noteFindings(v, vl, subjects, j.repairs)
+	j.disks = rm.filledDisks(v)
 	j.repairs = slices.DeleteFunc(j.repairs, rm.resting)
 	j.repairs = slices.Clone(j.repairs[:min(len(j.repairs), maxJobFiles)])
 	clear(vl.listings)
@@ -123,10 +121,12 @@ func (s *subject) mendable() bool {
 	return s.sound() > 0 || s.count(Short, Damaged) > 1
 }
 
-// wants reports whether a member lacks a sound copy, and can take one.
+// lackedBy reports whether a node has no sound copy, and is not being sent one by the writer.
+func (s *subject) lackedBy(n *files.Node) bool { return s.faultOn(n) != "" && s.faultOn(n) != Arriving }
+
+// wants reports whether a member lacks a copy, and can take one.
 func (s *subject) wants(n *files.Node) bool {
-	fault := s.copies[slices.Index(s.nodes, n)].fault
-	return fault != "" && fault != OutOfReach && !n.Excused()
+	return s.lackedBy(n) && s.faultOn(n) != OutOfReach && !n.Excused()
 }
 
 func (rm *Manager) work(ctx context.Context, j *job) {
@@ -135,7 +135,11 @@ func (rm *Manager) work(ctx context.Context, j *job) {
 	if next.Disks = j.disks; j.settled {
 		next.Former = ""
 	}
-	if next != record && rm.term.ChangeVolume(ctx, record, next) == nil && j.settled {
+	changed := next != record && rm.term.ChangeVolume(ctx, record, next) == nil
+	if changed && next.Disks != record.Disks {
+		rm.roundDue.Raise() // For the stand-in's other volumes.
+	}
+	if changed && j.settled {
 		rm.log.Info("a volume has all its files on its new members", "event", "repair", "volume", record.ID, "stores", record.Stores)
 	}
 	_ = rm.deleteStrays(ctx, j.strays, &record) // What is left turns up in the next round.
@@ -166,7 +170,7 @@ func (rm *Manager) work(ctx context.Context, j *job) {
 
 // repair returns how many of the members' copies it has made sound.
 func (rm *Manager) repair(ctx context.Context, s *subject) (count int, failure error) {
-	if (*rm.doomed.Load())[s.name.File] {
+	if rm.isDoomed(s) {
 		return 0, nil
 	}
 	if s.uneven {

@@ -2,11 +2,10 @@ package replication
 
 import (
 	"context"
-	"fmt"
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -20,17 +19,6 @@ const (
 	callTimeout = 10 * time.Second
 	// copyTimeout lets a slow node wait its turn and then read the largest file.
 	copyTimeout = 30 * time.Minute
-)
-
-// Fault is what is wrong with a copy.
-type Fault string
-
-// The faults of a copy. A sound one has none.
-const (
-	OutOfReach Fault = "out of reach"
-	Missing    Fault = "missing"
-	Short      Fault = "cut short"
-	Damaged    Fault = "damaged"
 )
 
 // volumeListing is what the nodes say that they have of one volume.
@@ -91,111 +79,29 @@ func (vl *volumeListing) sorted() map[ids.File]int64 {
 	return found
 }
 
-// subject is a file that each member of its volume should have.
-type subject struct {
-	*volumeListing
-	name  storefmt.Name
-	first ids.Position // Of a segment.
-	bytes int64        // Of a segment.
-
-	copies  []verdict // One for each node.
-	writing bool      // Some copy is still arriving from the writer.
-	// uneven says that a sorted file's copies differ in length. Nothing central knows
-	// which is right.
-	uneven  bool
-	refusal error // Why a member has put off its repair.
-}
-
-type verdict struct {
-	fault  Fault
-	detail string
-}
-
-// subjects returns what the listings show of some sorted files and closed segments.
-func (vl *volumeListing) subjects(sorted []ids.File, segments []registry.Segment) (subjects []*subject) {
-	for _, seg := range segments {
-		subjects = append(subjects, &subject{name: storefmt.Segment(seg.File, seg.Group), first: seg.First, bytes: seg.Bytes})
-	}
-	for _, f := range sorted {
-		subjects = append(subjects, &subject{name: storefmt.Sorted(f)})
-	}
-	for _, s := range subjects {
-		s.volumeListing, s.copies = vl, make([]verdict, len(vl.nodes))
-		s.read()
-	}
-	return subjects
-}
-
-func (s *subject) read() {
-	length := int64(-1)
-	for i, l := range s.listings {
-		switch e, found := l.entries[s.name]; {
-		case l.err != nil:
-			s.copies[i] = verdict{OutOfReach, l.err.Error()}
-		case !found:
-			s.copies[i].fault = Missing
-		case e.Writing:
-			s.writing = true
-		case e.Bytes < s.bytes:
-			s.copies[i] = verdict{Short, fmt.Sprintf("%d of %d bytes", e.Bytes, s.bytes)}
-		case e.Damaged:
-			s.copies[i].fault = Damaged
-		case !s.name.Segment:
-			s.uneven, length = s.uneven || length >= 0 && length != e.Bytes, e.Bytes
+// present returns the sorted files of which some node has a copy, finished or not.
+func (vl *volumeListing) present() []ids.File {
+	found := map[ids.File]bool{}
+	for _, l := range vl.listings {
+		for name := range l.entries {
+			if !name.Segment {
+				found[name.File] = true
+			}
 		}
 	}
+	return slices.Collect(maps.Keys(found))
 }
 
-func (s *subject) request(n *files.Node) *storerpc.CopyRequest {
-	return &storerpc.CopyRequest{To: n.To, Name: s.name, First: s.first, Limit: s.bytes}
-}
-
-// count returns how many copies, of members or not, have one of the faults.
-func (s *subject) count(faults ...Fault) (count int) {
-	for _, c := range s.copies {
-		if slices.Contains(faults, c.fault) {
-			count++
-		}
-	}
-	return count
-}
-
-func (s *subject) sound() int { return s.count("") }
-
-// whole reports whether no member's copy shows a fault.
-func (s *subject) whole() bool {
-	return !slices.ContainsFunc(s.copies[:registry.Copies], func(c verdict) bool { return c.fault != "" })
-}
-
-// verify has the nodes read their finished copies through. They remember what they find.
-func (rm *Manager) verify(ctx context.Context, s *subject) {
-	parallel.Each(maxCalls, s.nodes, func(i int, n *files.Node) {
-		if fault := s.copies[i].fault; fault != "" && fault != Damaged || s.listings[i].entries[s.name].Writing {
-			return
-		}
-		ctx, cancel := rm.whileRunning(ctx, n, copyTimeout)
-		defer cancel()
-		switch _, err := storerpc.Verify.Call(ctx, rm.files.Pool(), n.Addr, s.request(n)); {
-		case err == nil:
-			s.copies[i] = verdict{}
-		case errs.Is(err, errs.NotFound):
-			s.copies[i] = verdict{fault: Missing}
-		case errs.Is(err, errs.Corrupt):
-			s.copies[i] = verdict{Damaged, err.Error()}
-		default:
-			s.copies[i] = verdict{OutOfReach, err.Error()}
-		}
-	})
-}
-
-// closedSegments returns, by volume, the segments that have an end and are not empty.
-func (rm *Manager) closedSegments(ctx context.Context) (map[ids.Volume][]registry.Segment, error) {
+// segments returns, by volume, those that may have records. They must be read before the volume is listed.
+func (rm *Manager) segments(ctx context.Context) (map[ids.Volume][]registry.Segment, error) {
 	all, err := rm.term.AllSegments(ctx)
-	closed := map[ids.Volume][]registry.Segment{}
+	byVolume := map[ids.Volume][]registry.Segment{}
 	for _, seg := range all {
-		if seg.Closed && seg.Bytes > 0 {
-			closed[seg.File.Volume] = append(closed[seg.File.Volume], seg)
+		if mayHaveRecords(seg) {
+			byVolume[seg.File.Volume] = append(byVolume[seg.File.Volume], seg)
 		}
 	}
-	return closed, err
+	return byVolume, err
 }
+
+func mayHaveRecords(seg registry.Segment) bool { return !seg.Closed || seg.Bytes > 0 }

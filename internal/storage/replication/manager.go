@@ -54,9 +54,8 @@ type Manager struct {
 	doomed   atomic.Pointer[map[ids.File]bool] // By the latest Delete, and so not worth repairing.
 	tails    atomic.Pointer[[]registry.Tail]   // As of the latest sweep.
 
-	mu      sync.Mutex         // Guards the fields below.
-	refills map[string]refill  // By the name of a stand-in.
-	owed    map[ids.Volume]int // Repairs still to do, for each volume that is being worked on.
+	mu   sync.Mutex         // Guards the fields below.
+	owed map[ids.Volume]int // Repairs still to do, for each volume that is being worked on.
 
 	findings        map[ids.Volume]*finding
 	damagedInBucket map[ids.File]bool
@@ -66,7 +65,6 @@ type Manager struct {
 // disk is failing, is replaced after lostAfter, and one that is draining at once.
 func New(term *registry.Term, fc *files.Client, lostAfter time.Duration, draining func(name string) bool, log *slog.Logger) *Manager {
 	rm := &Manager{term: term, files: fc, lostAfter: lostAfter, draining: draining, log: log, roundDue: notify.NewSignal(), owed: map[ids.Volume]int{}}
-	rm.refills = map[string]refill{}
 	rm.findings, rm.damagedInBucket = map[ids.Volume]*finding{}, map[ids.File]bool{}
 	rm.latest.Store(new(usageReport))
 	rm.tails.Store(new([]registry.Tail))

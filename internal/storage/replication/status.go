@@ -82,7 +82,7 @@ func (rm *Manager) report(to *wire.Status, view *files.View, sizes *usageReport,
 	if view.Full {
 		to.Need("the cluster is full, and refuses writes: drop tables or rows, or add storage nodes")
 	}
-	rm.reportRepairs(to)
+	rm.reportRepairs(to, view)
 }
 
 // refusesFor returns how long ago a status first found that this run of a node refuses calls.

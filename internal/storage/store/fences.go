@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -55,6 +56,30 @@ func (f *fences) check(writer ids.Incarnation) error {
 func (f *fences) dead(writer ids.Incarnation) bool {
 	fate, known := f.fateOf(writer)
 	return known && fate != registry.Alive || f.check(writer) != nil
+}
+
+// atDeath calls do once the registry has an admitted writer as dead, or has forgotten it. It never does after stop has returned.
+func (f *fences) atDeath(ctx context.Context, writer ids.Incarnation, do func()) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for ctx.Err() == nil {
+			_, changed := f.fates.Get()
+			unsure := func(err error) bool { return errs.Is(err, errs.Busy) }
+			if errs.Is(backoff.While(ctx, unsure, func() error { return f.admit(ctx, writer) }), errs.Fenced) {
+				do()
+				return
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watching.Wait()
+	}
 }
 
 // fateOf returns what the registry was last heard to say.

@@ -73,16 +73,16 @@ func (s *store) list(_ context.Context, r *storerpc.ListRequest) (*storerpc.List
 	// meanwhile shows up one way or the other.
 	writing, synced := s.inProgress(r)
 	reply := new(storerpc.ListReply)
-	for name := range writing {
-		reply.Entries = append(reply.Entries, storerpc.Entry{Name: name, Bytes: synced[name], Writing: true})
-	}
 	for _, e := range s.inventory.list(r) {
 		if bytes, known := synced[e.Name]; known {
 			e.Bytes = min(e.Bytes, bytes)
 		}
-		if !writing[e.Name] {
-			reply.Entries = append(reply.Entries, e)
-		}
+		e.Writing = writing[e.Name]
+		delete(writing, e.Name)
+		reply.Entries = append(reply.Entries, e)
+	}
+	for name := range writing {
+		reply.Entries = append(reply.Entries, storerpc.Entry{Name: name, Writing: true})
 	}
 	if r.InParts && len(reply.Entries) > storerpc.PartEntries {
 		parts := slices.Collect(slices.Chunk(reply.Entries, storerpc.PartEntries))
@@ -107,7 +107,7 @@ func (s *store) inProgress(r *storerpc.ListRequest) (writing map[storefmt.Name]b
 		if !r.Covers(name) {
 			continue
 		}
-		if synced[name] = seg.synced; seg.appending && willEnd(name) {
+		if synced[name] = seg.synced; seg.hangUp != nil && willEnd(name) {
 			writing[name] = true
 		}
 	}

@@ -66,6 +66,9 @@ func (s *store) readThrough(ctx context.Context, r *storerpc.CopyRequest, pace *
 	if errors.Is(err, syscall.EIO) && !r.Name.Segment { // It may be this file alone, so the probe may not find it.
 		return errs.New(errs.Corrupt, "%w", err)
 	} else if err != nil {
+		if errs.Is(err, errs.NotFound) {
+			s.endAppends(r.Name)
+		}
 		return err
 	}
 	defer func() { _ = f.Close() }()

@@ -21,7 +21,7 @@ import (
 // segment is what this run knows of its copy of a log segment. It is this, and
 // not what the disk holds, that makes the node a witness.
 type segment struct {
-	appending    bool
+	hangUp       func()    // Ends the writer's stream, and does not wait. Nil unless that is open.
 	open         *appender // Nil unless relays may append.
 	acknowledged int64     // The most that the writer or a relay may have been told is durable.
 	synced       int64     // Bytes beyond this prove nothing, even if they can be read.
@@ -43,7 +43,10 @@ func (s *store) append(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.
 	if err := s.admitToSegment(ctx, r); err != nil {
 		return err
 	}
-	seg := &segment{appending: true}
+	gone, hangUp := context.WithCancel(context.Background())
+	defer hangUp()
+	defer context.AfterFunc(gone, peer.HangUp)()
+	seg := &segment{hangUp: hangUp}
 	s.mu.Lock()
 	_, exists := s.segments[r.Name]
 	if !exists {
@@ -56,7 +59,7 @@ func (s *store) append(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		seg.appending = false
+		seg.hangUp = nil
 	}()
 
 	f, err := s.FS.Edit(r.Name.String())
@@ -86,6 +89,15 @@ func (s *store) append(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.
 		a.mark.finish()
 	}
 	return err
+}
+
+// endAppends ends the stream of a segment whose file is gone, if it has one. Its log then rolls, and a repair follows.
+func (s *store) endAppends(name storefmt.Name) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seg := s.segments[name]; seg != nil && seg.hangUp != nil {
+		seg.hangUp()
+	}
 }
 
 func (s *store) admitToSegment(ctx context.Context, r *storerpc.WriteRequest) error {

@@ -31,6 +31,7 @@ func (s *store) put(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.Pee
 	if err := s.fences.admit(ctx, r.Name.File.Writer); err != nil {
 		return err
 	}
+	defer s.fences.atDeath(ctx, r.Name.File.Writer, peer.HangUp)() // It may be frozen, and its upload would keep a repair out.
 	return s.install(r.Name, fromWriter, r.Priority, func(w io.Writer) error {
 		for {
 			data, err := peer.Recv()
