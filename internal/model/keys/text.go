@@ -34,16 +34,32 @@ func Escape(raw []byte) string { return string(AppendEscaped(nil, raw, `\x`)) }
 
 // AppendEscaped is Escape into a slice, with mark in place of \x.
 func AppendEscaped(out, raw []byte, mark string) []byte {
-	isText := utf8.Valid(raw) && !bytes.ContainsFunc(raw, func(r rune) bool { return !unicode.IsPrint(r) })
-	for _, b := range raw {
-		if b != '\\' && (isText || b >= ' ' && b <= '~') {
-			out = append(out, b)
-		} else {
-			const digits = "0123456789abcdef"
-			out = append(append(out, mark...), digits[b>>4], digits[b&15])
+	isText := utf8.Valid(raw) && !bytes.ContainsFunc(raw, isBinary)
+	for len(raw) > 0 {
+		r, size := rune(raw[0]), 1
+		if isText {
+			r, size = utf8.DecodeRune(raw)
 		}
+		shown := r >= ' ' && r <= '~' && r != '\\' || isText && r > '~' && isShown(r)
+		for _, b := range raw[:size] {
+			if shown {
+				out = append(out, b)
+			} else {
+				const digits = "0123456789abcdef"
+				out = append(append(out, mark...), digits[b>>4], digits[b&15])
+			}
+		}
+		raw = raw[size:]
 	}
 	return out
+}
+
+// isBinary reports whether r is a control character that no text has. Colours in a log begin with ESC.
+func isBinary(r rune) bool { return r < ' ' && !unicode.IsSpace(r) && r != '\x1b' }
+
+// isShown leaves out the characters that break a line or steer a terminal. Joiners and soft hyphens are parts of words.
+func isShown(r rune) bool {
+	return unicode.IsGraphic(r) || unicode.Is(unicode.Join_Control, r) || r == '\u00ad'
 }
 
 // maxQuotedBytes is the length of the longest row key.
