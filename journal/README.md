@@ -606,3 +606,17 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2238](2238-b238-a-dead-master-counted.md) B238: a dead master counted towards the quorum
 - [2294](2294-b294-a-frozen-writer-blocked-a-repair.md) B294: a frozen server kept a file at one copy
 - [2295](2295-b295-a-missing-open-segment.md) B295: a missing copy of an open segment was not rebuilt
+- [2230](2230-b230-time-column-ignored.md) B230: An import ignored its file's times
+- [2241](2241-b241-interval-taken-for-offset.md) B241: An interval was taken for a time with an offset
+- [2242](2242-b242-separator-in-device.md) B242: One device's rows lay among another's
+- [2243](2243-b243-last-day-bounds.md) B243: The manual's bounds missed imported readings
+- [2244](2244-b244-thousands-point.md) B244: A point between thousands was stored as a decimal point
+- [2245](2245-b245-totals-and-headers-as-rows.md) B245: Totals and second headers became rows
+- [2247](2247-b247-column-case.md) B247: One field went to different columns from different formats
+- [2248](2248-b248-text-came-back-as-hex.md) B248: One special space turned a text's letters into hex
+- [2269](2269-b269-export-formulas.md) B269: A CSV export's text ran as formulas
+- [2305](2305-b305-exported-sum-refused.md) B305: Some exported sums could not be imported
+- [2307](2307-b307-reading-taken-for-header.md) B307: A reading was taken for a header
+- [2308](2308-b308-ordinary-files-refused.md) B308: Files with bare returns, in UTF-16 or with some titles were refused
+- [2309](2309-b309-day-of-a-clock-change.md) B309: A date on which the clocks change at midnight was refused
+- [2310](2310-b310-import-wrong-causes.md) B310: An import's messages named the wrong cause

@@ -26,14 +26,15 @@ type mappingFlags struct {
 	cmd               *cobra.Command
 	key, time, family string
 	unit, zone, order string
-	dryRun            bool
+	dryRun, keepCase  bool
 	maxBad            uint32
 }
 
 func addMapping(cmd *cobra.Command) *mappingFlags {
 	f, flags := &mappingFlags{cmd: cmd}, cmd.Flags()
 	flags.StringVar(&f.key, "key", "", "make each row's key from its fields by this `TEMPLATE`, such as '{device}#{time}' or '{device}#{seq:10}'")
-	flags.StringVar(&f.time, "time", "", "the `FIELD` that is the cells' timestamp (default: the time in --key)")
+	flags.StringVar(&f.time, "time", "", "the `FIELD` that is the cells' timestamp, or none (default: the time in --key, or else a file's time or timestamp)")
+	flags.BoolVar(&f.keepCase, "keep-case", false, "name each column just as its field is named, whatever columns the table has")
 	flags.StringVar(&f.family, "family", "", "the `FAMILY` whose columns the other fields become (default: the table's only one)")
 	flags.StringVar(&f.unit, "time-unit", "", "the `UNIT` of timestamps that are bare numbers: s, ms, us or ns since 1970, or excel for a spreadsheet's days")
 	flags.StringVar(&f.zone, "time-zone", "", "the `ZONE` of timestamps that name none, such as UTC, Europe/Berlin or +02:00")
@@ -51,9 +52,12 @@ func (f *mappingFlags) parse() (*mapping.Mapping, mapping.Times, error) {
 	}
 	if f.cmd.Flags().Changed("key") {
 		m, err := mapping.New(f.key, f.time, f.family, times)
+		if err == nil && f.keepCase {
+			m.KeepCase()
+		}
 		return m, times, err
 	}
-	for _, name := range []string{"time", "family", "keep-case", "decimal", "max-bad"} {
+	for _, name := range []string{"time", "family", "keep-case", "max-bad"} {
 		if f.cmd.Flags().Changed(name) {
 			return nil, times, errors.New("--" + name + " needs a template for the rows' keys, such as --key '{device}#{time}'")
 		}

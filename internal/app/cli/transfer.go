@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/cli/transfer"
 	"github.com/terntables/tern/internal/app/progress"
+	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
 // standardStream, in place of a file, is the standard input or output.
@@ -79,23 +80,29 @@ ends in the middle of a line, which is not written.`,
 	cmd.MarkFlagsMutuallyExclusive("literal", "escaped")
 	flags := addMapping(cmd)
 	cmd.MarkFlagsMutuallyExclusive("key", "escaped")
-	keepCase := cmd.Flags().Bool("keep-case", false, "keep the capitals of a CSV header in the columns' names")
-	decimal := cmd.Flags().String("decimal", "", "the `MARK` in a CSV file's numbers: comma stores 1,5 as 1.5, and point stores it as it is")
+	allData := cmd.Flags().Bool("all-data", false, "take a CSV line for data, though it looks like totals or another header")
+	decimal := cmd.Flags().String("decimal", "", "the `MARK` in a CSV file's numbers: comma stores 1.234,5 as 1234.5, and point stores it as it is")
 	when := cmd.Flags().String("timestamp", "", "the `TIME` of cells that have none, such as 2027-01-15T08:00:00Z or 1800000000s "+
 		"(default: when the import began, or for - when each line is read)")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		job, jobErr := parseJob(args)
 		timestamp, err := parseTimestamp(*when)
 		m, times, mappingErr := flags.parse()
-		im := &transfer.Import{Job: job, Times: times, Timestamp: timestamp}
+		if m != nil && m.TimeField() == "" && *when != "" {
+			flags.time = mapping.NoTime
+			m, times, mappingErr = flags.parse()
+		}
+		im := &transfer.Import{Job: job, Times: times, Timestamp: timestamp, Decimal: *decimal, AllData: *allData}
 		if m != nil {
-			im.Readings = &transfer.Readings{Mapping: m, KeepCase: *keepCase, Decimal: *decimal, MaxBad: int64(flags.maxBad)}
+			im.Readings = &transfer.Readings{Mapping: m, MaxBad: int64(flags.maxBad)}
 		}
 		switch {
 		case m != nil && m.TimeField() != "" && *when != "":
 			mappingErr = fmt.Errorf("--timestamp has no use, since the field %s is the cells' timestamp", m.TimeField())
 		case *decimal != "" && (*decimal != "comma" && *decimal != "point" || job.Format != transfer.CSV):
 			mappingErr = errors.New("--decimal is for CSV, and must be comma or point")
+		case *allData && job.Format != transfer.CSV:
+			mappingErr = errors.New("--all-data is for CSV")
 		}
 		if *literal {
 			im.Escapes = transfer.Literal

@@ -112,6 +112,9 @@ func New(ctx context.Context, o Options) (*Bridge, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := o.Mapping.FollowColumns(ctx, o.Client.Table(o.Table), family.Name); err != nil {
+		o.Log.Info("columns are named just as the fields are", "why", err)
+	}
 	b := &Bridge{Options: o, family: family.Name, waitLog: rate.Sometimes{Interval: logEvery}, badLog: rate.Sometimes{First: 10, Interval: logEvery}}
 	b.expiry, err = mapping.WatchExpiry(ctx, o.Table, o.Client.ExpiredBefore)
 	return b, err

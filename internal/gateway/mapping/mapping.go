@@ -28,31 +28,38 @@ type Row struct {
 	Key       []byte
 	Timestamp tern.Timestamp // ServerTime if the mapping has no time.
 	Columns   []Field
+	Note      string // Unless it is empty, what the user should know of how records like this one are stored.
 }
 
-// Mapping is what the flags --key, --time and --family say. It does not change, and may be shared.
+// NoTime in place of the time's field says that no field is the cells' timestamp.
+const NoTime = "none"
+
+// Mapping is what the flags --key, --time and --family say. Once it is in use it does not change, and may be shared.
 type Mapping struct {
 	key, family string
 	times       Times
 	template    template
 	required    []string // The fields of the key, and the time.
 	time        int      // Among those, or -1.
+	untimed     bool     // By NoTime.
+	spellings   spellings
 }
 
-// New takes the flags. If timeField is empty, it is the key's field that has a time's format or is named time or timestamp, if there is one.
+// New takes the flags. If timeField is empty, it is the key's field that has a time's format or is named time or timestamp.
+// If the key has none, it is each record's field of such a name, if that has one.
 func New(key, timeField, family string, times Times) (*Mapping, error) {
 	t, err := parseTemplate(key)
 	if err != nil {
 		return nil, fmt.Errorf("bad --key '%s': %w", key, err)
 	}
-	m := &Mapping{key: key, family: family, times: times, template: t, time: -1}
-	if timeField != "" {
+	m := &Mapping{key: key, family: family, times: times, template: t, time: -1, untimed: timeField == NoTime}
+	if timeField != "" && !m.untimed {
 		m.time = m.require(timeField)
 	}
 	for i := range t.parts {
 		p := &t.parts[i]
 		p.field = m.require(p.name)
-		if p.format == "" && (p.field == m.time || strings.EqualFold(p.name, "time") || strings.EqualFold(p.name, "timestamp")) {
+		if p.format == "" && (p.field == m.time || namesTime(p.name)) {
 			p.timeWidth = timeWidths["time"]
 		}
 		if p.timeWidth > 0 && timeField == "" {
@@ -68,6 +75,10 @@ func New(key, timeField, family string, times Times) (*Mapping, error) {
 	return m, nil
 }
 
+func namesTime(name string) bool {
+	return strings.EqualFold(name, "time") || strings.EqualFold(name, "timestamp")
+}
+
 func (m *Mapping) require(name string) int {
 	if at := slices.IndexFunc(m.required, func(n string) bool { return strings.EqualFold(n, name) }); at >= 0 {
 		return at
@@ -79,7 +90,7 @@ func (m *Mapping) require(name string) int {
 // Required returns the names of the fields that every record must have, in any case.
 func (m *Mapping) Required() []string { return m.required }
 
-// TimeField returns the name of the field that is the cells' timestamp, if there is one.
+// TimeField returns the name of the field that is the cells' timestamp, if the flags name one.
 func (m *Mapping) TimeField() string {
 	if m.time < 0 {
 		return ""
@@ -88,7 +99,21 @@ func (m *Mapping) TimeField() string {
 }
 
 func (m *Mapping) String() string {
-	return fmt.Sprintf("key %s, time %s, family %s", m.key, cmp.Or(m.TimeField(), "none"), cmp.Or(m.family, "unnamed"))
+	text := fmt.Sprintf("key %s, time %s, family %s", m.key, cmp.Or(m.TimeField(), "none"), cmp.Or(m.family, "unnamed"))
+	if m.untimed {
+		text += ", untimed"
+	}
+	return text
+}
+
+// CheckHeader says why no record with these names can be mapped, if none can. It returns where their time is, or -1.
+func (m *Mapping) CheckHeader(names [][]byte) (timeAt int, _ error) {
+	fields := make([]Field, len(names))
+	for i := range names {
+		fields[i].Name = names[i]
+	}
+	l := m.layOut(fields, 0)
+	return l.time, l.err
 }
 
 // Family returns the family of a table that is to have the columns.
@@ -118,11 +143,14 @@ type Mapper struct {
 
 // layout is what follows from the names of a record's fields.
 type layout struct {
-	names    [][]byte
-	required []int    // Where each required field is.
-	columns  []int    // Where the others are.
-	repeats  [][2]int // Pairs that have one name.
-	err      error
+	names      [][]byte
+	required   []int    // Where each required field is.
+	columns    []int    // Where the others are.
+	qualifiers [][]byte // Of those.
+	time       int      // Where the cells' timestamp is, or -1.
+	note       string
+	repeats    [][2]int // Pairs that have one name.
+	err        error
 }
 
 // NewMapper returns a Mapper.
@@ -138,9 +166,12 @@ func (m *Mapper) Map(fields []Field, envelope int) (Row, error) {
 	if err := m.check(fields); err != nil {
 		return Row{}, err
 	}
-	row := Row{Timestamp: tern.ServerTime}
-	if m.time >= 0 {
-		micros, err := m.times.ofReading(fields[l.required[m.time]].Value)
+	row := Row{Timestamp: tern.ServerTime, Note: l.note}
+	if l.time >= 0 {
+		micros, err := m.times.ofReading(fields[l.time].Value)
+		if err != nil && m.time < 0 {
+			err = fmt.Errorf("%w. If '%s' is not the record's time, name that with --time, or give --time %s", err, l.names[l.time], NoTime)
+		}
 		if row.Timestamp = tern.Timestamp(micros); err != nil {
 			return Row{}, err
 		}
@@ -181,7 +212,36 @@ func (m *Mapping) layOut(fields []Field, envelope int) (l layout) {
 		l.required = append(l.required, at)
 	}
 	l.columns = slices.DeleteFunc(l.columns, func(at int) bool { return slices.Contains(l.required, at) })
+	m.spellings.nameColumns(&l, first)
+	if l.time = -1; l.err == nil {
+		l.err = m.findTime(&l)
+	}
 	return l
+}
+
+// findTime completes a layout. A time that no flag names stays a column too.
+func (m *Mapping) findTime(l *layout) error {
+	if m.time >= 0 {
+		l.time = l.required[m.time]
+		return nil
+	}
+	for _, at := range l.columns {
+		if m.untimed || !namesTime(string(l.names[at])) {
+			continue
+		}
+		if l.time >= 0 {
+			return fmt.Errorf("it has both '%s' and '%s': say with --time which is the cells' timestamp", l.names[l.time], l.names[at])
+		}
+		l.time = at
+	}
+	switch {
+	case l.time >= 0:
+	case m.times.Flag() != "" && !slices.ContainsFunc(m.template.parts, func(p part) bool { return p.timeWidth > 0 }):
+		return fmt.Errorf("%s has no use, since no field is read as a time: name one with --time", m.times.Flag())
+	case !m.untimed:
+		l.note = strings.TrimSuffix("the cells get the time of the import, so a later line wins: if a field has their time, name it with --time; "+l.note, "; ")
+	}
+	return nil
 }
 
 func findInAnyCase(names [][]byte, name string) (found int, _ error) {
@@ -246,8 +306,8 @@ func (m *Mapper) makeKey(fields []Field, timestamp int64) (err error) {
 func (m *Mapper) gatherColumns(fields []Field) error {
 	m.columns = m.columns[:0]
 	size := 0
-	for _, at := range m.layout.columns {
-		if f := fields[at]; f.Value != nil {
+	for i, at := range m.layout.columns {
+		if f := (Field{m.layout.qualifiers[i], fields[at].Value}); f.Value != nil {
 			m.columns, size = append(m.columns, f), size+len(m.key)+len(f.Name)+len(f.Value)
 		}
 	}

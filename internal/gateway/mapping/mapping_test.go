@@ -44,13 +44,14 @@ func TestRecordsBecomeRowsOrAreRefusedWithTheirCause(t *testing.T) {
 		{usual, "", `{"device":"a","Device":"b",` + at + `}`, key + "Device=b"},
 		{usual, "", `{"device":"a","device":"a",` + at + `,"v":1,"v":1}`, key + "v=1"},
 		{"{id.0}", "m.t", `{"id":[7],"m":{"t":"1799398800s","v":1}}`, "7 @0 m.v=1"},
-		{"{device}", "", `{"device":"a","time":"x"}`, "a @-1 time=x"},
+		{"{device}", "", `{"device":"a","time":"x"}`, "bad: give --time none"},
+		{"{Device}", NoTime, `{"device":"a","time":"x"}`, "a @-1 time=x"},
 		{"{time:text}", "", `{"time":" x","v":1}`, " x @-1 v=1"},
 		{`p\x00{at:day}/{at:hour}/{at:minute}/{at:s}/{at:ms}`, "", `{"at":"2027-01-08T09:00:00.0019Z","v":1}`,
 			"p\x002027-01-08/2027-01-08T09/2027-01-08T09:00/2027-01-08T09:00:00Z/2027-01-08T09:00:00.001Z @1900 v=1"},
 		{"{a}#{b}#{n}", "", `{"a":7,"b":8,"n":42,"v":1}`, "7#8#00000000000000000042 @-1 v=1"},
 		{"{a}#{n:text}", "", `{"a":7,"n":42,"v":1}`, "7#42 @-1 v=1"},
-		{"{device}-{n:4}", "", `{"device":"truck-7","n":12.0,"v":1}`, "truck-7-0012 @-1 v=1"},
+		{"{device:text}-{n:4}", "", `{"device":"truck-7","n":12.0,"v":1}`, "truck-7-0012 @-1 v=1"},
 
 		{usual, "", `{"DEVICE":"a","Device":"b",` + at + `}`, "bad: has both"},
 		{usual, "", `{"device":"a",` + at + `,"v":1,"v":2}`, "bad: two values"},
@@ -182,7 +183,7 @@ func TestTheTimeOfAReadingIsReadRightOrRefusedWithItsFlag(t *testing.T) {
 
 func TestADateInDigitsIsNotTakenForACountInAnyUnit(t *testing.T) {
 	for _, date := range []string{
-		"20270108090000", "20270108090000.5", "20270108090000123", "202701080900", "20270108",
+		"20270108090000", "20270108090000.5", "20270108090000123", "202701080900", "20270108", "2087010809", "0801202709",
 		"270108090000", "270108090000123", "270108", "31012027090000", "01312027",
 	} {
 		for _, unit := range []string{"", "s", "ms", "us", "ns", "excel"} {
@@ -200,7 +201,7 @@ func TestADateInDigitsIsNotTakenForACountInAnyUnit(t *testing.T) {
 	for _, c := range []struct {
 		text, unit string
 		want       int64
-	}{{"202701080900ms", "ms", 202701080900e3}, {"202713080900", "ms", 202713080900e3}, {"2027010809", "s", 2027010809e6}, {"946684800", "s", 946684800e6}} {
+	}{{"202701080900ms", "ms", 202701080900e3}, {"202713080900", "ms", 202713080900e3}, {"2027010809s", "s", 2027010809e6}, {"1501202709", "s", 1501202709e6}, {"946684800", "s", 946684800e6}} {
 		got, err := Times{Unit: c.unit}.ofReading([]byte(c.text))
 		testkit.Check(t, err)
 		testkit.Equal(t, c.text, got, c.want)

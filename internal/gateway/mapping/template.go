@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/terntables/tern/internal/model/keys"
 )
@@ -33,6 +34,7 @@ type part struct {
 	timeWidth        int // Zero unless it is a time.
 	digits, decimals int // Zero unless it is a number.
 	suffix           []byte
+	separator        []byte // The punctuation with which suffix begins, or else all of it. A scan of one name's rows ends its prefix so.
 	// delimited says that only suffix shows where the field ends, since it and a later one have no fixed width.
 	delimited bool
 	// orders says that it has no format, and is the last of several. A scan of a prefix is in its order, so a number in it must sort.
@@ -62,7 +64,10 @@ func parseTemplate(text string) (t template, err error) {
 		if err != nil {
 			return t, err
 		}
-		p.suffix = literal
+		p.suffix, p.separator = literal, literal
+		if word := bytes.IndexFunc(literal, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }); word > 0 {
+			p.separator = literal[:word]
+		}
 		t.parts = append(t.parts, p)
 	}
 	return t, nil
@@ -120,10 +125,19 @@ func (p *part) appendText(key, value []byte) ([]byte, error) {
 	if p.orders && isPlainNumber(value) {
 		return appendAnyNumber(key, value), nil
 	}
-	if p.delimited && bytes.Contains(value, p.suffix) {
+	if p.delimited && endsEarly(key, value, p.suffix) {
 		return key, fmt.Errorf("its %s, %.64q, contains the %q that ends it in the key: choose another separator in --key", p.name, value, p.suffix)
 	}
+	if p.format == "" && endsEarly(key, value, p.separator) {
+		return key, fmt.Errorf("its %s, %.64q, contains the %q that ends it in the key, so its rows could lie among another's: "+
+			"choose another separator in --key, or write {%[1]s:text}", p.name, value, p.separator)
+	}
 	return append(key, value...), nil
+}
+
+// endsEarly reports whether a separator is found before its place after a value. It uses the room after key.
+func endsEarly(key, value, separator []byte) bool {
+	return len(separator) > 0 && bytes.Index(append(append(key[len(key):], value...), separator...), separator) < len(value)
 }
 
 // appendTime writes RFC 3339 in UTC, at a fixed width.

@@ -28,6 +28,19 @@ type Times struct {
 	Order string         // Of dates that end in the year: "dmy" or "mdy".
 }
 
+// Flag returns one of the flags that were given, if any was.
+func (t Times) Flag() string {
+	switch {
+	case t.Unit != "":
+		return "--time-unit"
+	case t.Zone != nil:
+		return "--time-zone"
+	case t.Order != "":
+		return "--date-order"
+	}
+	return ""
+}
+
 // IsUnit reports whether a number of time may have this unit.
 func IsUnit(unit string) bool { return timeUnits[unit] != 0 }
 
@@ -68,7 +81,7 @@ func (t Times) Parse(text string, asExported bool) (micros int64, err error) {
 // ofReading is Parse for the time of a reading, which is never a count of versions.
 func (t Times) ofReading(text []byte) (int64, error) {
 	var usual time.Time
-	if len(text) > 19 && text[10] == 'T' && usual.UnmarshalText(text) == nil && usual.Unix() >= 0 && usual.UnixMicro() < year10000 {
+	if len(text) > 19 && text[10] == 'T' && usual.UnmarshalText(text) == nil && hasRealOffset(usual) && usual.Unix() >= 0 && usual.UnixMicro() < year10000 {
 		return usual.UnixMicro(), nil
 	}
 	trimmed := strings.TrimSpace(string(text))
@@ -120,13 +133,18 @@ var (
 		"If it is a date, write it as 2027-01-15T08:00:00Z")
 	errDigits = errors.New("looks like a date without separators: write it as 2027-01-15T08:00:00Z or, " +
 		"if it does count from 1970, put its unit after it, as in 1800000000s")
-	errNoTime  = errors.New("is not a time: write it as 2027-01-15T08:00:00Z, or as a number since 1970 such as 1800000000s")
-	errRounded = errors.New("has an exponent, so its last digits may have been lost: write the number in full, or as 2027-01-15T08:00:00Z")
-	errOrder   = errors.New("does not say which number is the day and which the month: give --date-order dmy or mdy")
-	errCentury = errors.New("has a year of two digits, which may come first or last: write all four")
-	errHyphen  = errors.New("ends in what may be a time of day or an offset: write it as 2027-01-15T08:00:00Z")
-	errNoZone  = errors.New("names no time zone: give --time-zone, such as UTC or Europe/Berlin")
-	errRange   = errors.New("is before 1970, or later than any time that can be stored")
+	errNoTime   = errors.New("is not a time: write it as 2027-01-15T08:00:00Z, or as a number since 1970 such as 1800000000s")
+	errRounded  = errors.New("has an exponent, so its last digits may have been lost: write the number in full, or as 2027-01-15T08:00:00Z")
+	errOrder    = errors.New("does not say which number is the day and which the month: give --date-order dmy or mdy")
+	errCentury  = errors.New("has a year of two digits, which may come first or last: write all four")
+	errHyphen   = errors.New("ends in what may be a time of day or an offset: write it as 2027-01-15T08:00:00Z")
+	errInterval = errors.New("may be an interval, or end in an offset: keep only the interval's start or, for an offset, write it as 2027-01-15T08:00:00-09:00")
+	errOffset   = errors.New("ends in an offset that no time zone has: if it is an interval, keep only its start")
+	errZoneName = errors.New("is not a time that can be read, since it names its zone: put the offset there, as in +01:00, or only give --time-zone")
+	errNoDate   = errors.New("is not a time, since there is no such day or month: if the year comes last, is that the right --date-order?")
+	errLeap     = errors.New("is a leap second, which timestamps do not count: write it as 59.999999")
+	errNoZone   = errors.New("names no time zone: give --time-zone, such as UTC or Europe/Berlin")
+	errRange    = errors.New("is before 1970, or later than any time that can be stored")
 )
 
 func (t Times) parseNumber(whole, fraction, unit string, asExported bool) (int64, error) {
@@ -141,8 +159,8 @@ func (t Times) parseNumber(whole, fraction, unit string, asExported bool) (int64
 			}
 			unit = "us"
 		}
-		// Earlier exports gave no number its unit. And from 2032 on, the seconds of true readings will look like dates.
-		if exported := asExported && unit == "us"; !exported && usualUnit(whole) != unit && spellsDate(whole) {
+		// Earlier exports gave no number its unit.
+		if exported := asExported && unit == "us"; !exported && !isUsualCount(whole, n, unit) && spellsDate(whole) {
 			return 0, errDigits
 		}
 	}
@@ -164,6 +182,12 @@ func (t Times) parseNumber(whole, fraction, unit string, asExported bool) (int64
 	return 0, errRange
 }
 
+// isUsualCount reports whether n of a unit are a time from 2001 to a year from now. True readings have such numbers, though some look like dates.
+func isUsualCount(digits string, n uint64, unit string) bool {
+	const yearSeconds = 366 * 24 * 3600
+	return usualUnit(digits) == unit && digits[0] != '0' && int64(n/(1e9/timeUnits[unit])) < time.Now().Unix()+yearSeconds
+}
+
 // parseDays rounds to a millisecond, which is all that a spreadsheet keeps.
 func (t Times) parseDays(number string) (int64, error) {
 	const daysTo1970, millisPerDay = 25569, 24 * 3600e3
@@ -172,7 +196,7 @@ func (t Times) parseDays(number string) (int64, error) {
 	if millis < millisPerDay || millis >= year10000/1000 {
 		return 0, errRange
 	}
-	when, err := t.inZone(time.UnixMilli(int64(millis)).UTC())
+	when, err := t.inZone(time.UnixMilli(int64(millis)).UTC(), strings.HasSuffix(number, "."))
 	return when.UnixMicro(), err
 }
 
@@ -208,8 +232,11 @@ var (
 	yearLast = regexp.MustCompile(`^(\d\d?)[-/.](\d\d?)[-/.](\d{4}),?(.*)$`)
 	inWords  = regexp.MustCompile(`(?i)^(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(\d\d?|[a-z]+)[ -](\d\d?|[a-z]+),?[ -](\d{4}),?(.*)$`)
 
-	shortYear = regexp.MustCompile(`^\d\d?[-/.](\d\d?|[[:alpha:]]{3})[-/.]\d\d\b`)
-	exponent  = regexp.MustCompile(`^\d[\d.,]*[eE]\+?\d+$`)
+	// interval may be two times of day. Its groups are the hours and minutes of each.
+	interval   = regexp.MustCompile(` (\d\d?):(\d\d)-(\d\d):(\d\d)$`)
+	endsInZone = regexp.MustCompile(`:\d\d([.,]\d+)?( ?[AP]M)? ([A-Z]{3,5}|\w+/[\w/]+)$`)
+	shortYear  = regexp.MustCompile(`^\d\d?[-/.](\d\d?|[[:alpha:]]{3})[-/.]\d\d\b`)
+	exponent   = regexp.MustCompile(`^\d[\d.,]*[eE]\+?\d+$`)
 )
 
 // parseDate first tries the forms in which programs write millions of times, since a pattern takes ten times as long.
@@ -222,14 +249,14 @@ func (t Times) parseDate(text string) (_ int64, err error) {
 	switch len(zone) {
 	case 0:
 		if when, err = time.Parse(layout, text); err == nil {
-			when, err = t.inZone(when)
+			when, err = t.inZone(when, false)
 		}
 	case len("+07"):
 		when, err = time.Parse(layout+"Z07", text)
 	default:
 		when, err = time.Parse(layout+"Z07:00", text)
 	}
-	if err != nil {
+	if err != nil || !hasRealOffset(when) {
 		when, err = t.parseLooseDate(text)
 	}
 	if err == nil && when.UnixMicro() < 0 {
@@ -254,13 +281,39 @@ func (t Times) parseLooseDate(text string) (time.Time, error) {
 	case parts != nil && parts[4] == "" && strings.HasPrefix(parts[9], "-"):
 		return time.Time{}, errHyphen
 	case parts != nil:
-		return t.assemble(parts)
+		when, err := t.assemble(parts)
+		if err == nil && mayBeInterval(text) && (t.Zone == nil || when.In(t.Zone).Format("-07:00") != parts[9]) {
+			err = errInterval
+		}
+		return when, err
 	case shortYear.MatchString(text):
 		return time.Time{}, errCentury
 	case exponent.MatchString(text):
 		return time.Time{}, errRounded
+	case endsInZone.MatchString(text):
+		return time.Time{}, errZoneName
 	}
 	return time.Time{}, errNoTime
+}
+
+// mayBeInterval reports whether a text ends in two times of day that are a shift or less apart, or a whole day.
+func mayBeInterval(text string) bool {
+	const dayMinutes, shiftMinutes = 24 * 60, 12 * 60
+	parts := interval.FindStringSubmatch(text)
+	if parts == nil {
+		return false
+	}
+	var n [4]int
+	for i := range n {
+		n[i], _ = strconv.Atoi(parts[i+1])
+	}
+	return (dayMinutes+(n[2]-n[0])*60+n[3]-n[1])%dayMinutes <= shiftMinutes
+}
+
+// hasRealOffset reports whether a time's offset is like one that some zone has had since 1970.
+func hasRealOffset(when time.Time) bool {
+	_, seconds := when.Zone()
+	return seconds >= -12*3600 && seconds <= 14*3600 && seconds%(5*60) == 0
 }
 
 // putYearFirst rewrites a date that ends in its year, and leaves any other text as it is.
@@ -301,25 +354,31 @@ func (t Times) assemble(parts []string) (time.Time, error) {
 		}
 	}
 	wall := time.Date(n[0], time.Month(n[1]), n[2], n[3], n[4], n[5], n[6], time.UTC)
-	if int(wall.Month()) != n[1] || wall.Day() != n[2] || n[4] > 59 || n[5] > 59 {
+	switch {
+	case n[4] == 59 && n[5] == 60:
+		return wall, errLeap
+	case n[3] > 23 || n[4] > 59 || n[5] > 59:
 		return wall, errNoTime
+	case int(wall.Month()) != n[1] || wall.Day() != n[2]:
+		return wall, errNoDate
 	}
 	switch offset, utc := strings.ReplaceAll(parts[9], ":", ""), parts[10]; {
 	case offset != "":
 		fixed, err := time.Parse("-0700", (offset + "00")[:5])
-		if err != nil {
-			return wall, errNoTime
+		if err != nil || !hasRealOffset(fixed) {
+			return wall, errOffset
 		}
 		_, seconds := fixed.Zone()
 		return wall.Add(-time.Duration(seconds) * time.Second), nil
 	case utc == "":
-		return t.inZone(wall)
+		return t.inZone(wall, parts[4] == "")
 	}
 	return wall, nil
 }
 
 // inZone returns the one moment at which the zone's clocks show what wall shows in UTC.
-func (t Times) inZone(wall time.Time) (time.Time, error) {
+// A date with no time of day is the day's first moment, though the clocks showed its midnight twice or never.
+func (t Times) inZone(wall time.Time, dateOnly bool) (time.Time, error) {
 	if t.Zone == nil {
 		return wall, errNoZone
 	}
@@ -329,12 +388,15 @@ func (t Times) inZone(wall time.Time) (time.Time, error) {
 	}
 	before, after := offsetAt(wall.Add(-24*time.Hour)), offsetAt(wall.Add(24*time.Hour))
 	switch early, late := offsetAt(wall.Add(-before)) == before, offsetAt(wall.Add(-after)) == after; {
-	case early && late && before != after:
+	case early && late && before != after && !dateOnly:
 		return wall, fmt.Errorf("came twice in %v, when the clocks went back: add its offset", t.Zone)
 	case early:
 		return wall.Add(-before), nil
 	case late:
 		return wall.Add(-after), nil
+	case dateOnly && wall.Add(-before).In(t.Zone).Day() == wall.Day():
+		began, _ := wall.Add(-before).In(t.Zone).ZoneBounds()
+		return began, nil
 	}
 	return wall, fmt.Errorf("never came in %v, since the clocks went forward: is that the right --time-zone?", t.Zone)
 }

@@ -46,10 +46,10 @@ func appendString(out, raw []byte) []byte {
 // AppendCellCSV appends a cell's line.
 func AppendCellCSV(out []byte, c *cell.Cell) []byte {
 	for _, raw := range [...][]byte{c.Row, c.Family, c.Qualifier} {
-		out = append(appendField(out, raw), ',')
+		out = append(AppendField(out, raw), ',')
 	}
 	out = append(strconv.AppendInt(out, c.Timestamp, 10), ',')
-	return append(appendField(out, c.Value), '\n')
+	return append(AppendField(out, c.Value), '\n')
 }
 
 var (
@@ -58,8 +58,8 @@ var (
 	signedNumber = regexp.MustCompile(`^-(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
 )
 
-// appendField writes as \xNN any character that could make text a formula.
-func appendField(out, raw []byte) []byte {
+// AppendField appends a field of CSV. It writes as \xNN any character that could make text a formula.
+func AppendField(out, raw []byte) []byte {
 	start := len(out)
 	out = keys.AppendEscaped(out, raw, `\x`)
 	suspect := len(raw) > 0 && bytes.IndexByte([]byte(`-+=@ "`), raw[0]) >= 0 || bytes.IndexByte(raw, ';') >= 0

@@ -49,7 +49,7 @@ func FuzzTextStaysText(f *testing.F) {
 }
 
 func TestANegativeNumberStaysANumberInCSV(t *testing.T) {
-	if got := string(appendField(nil, []byte("-12.5"))); got != "-12.5" {
+	if got := string(AppendField(nil, []byte("-12.5"))); got != "-12.5" {
 		t.Errorf("it is written as %s", got)
 	}
 }

@@ -195,7 +195,6 @@ func TestAFileAsPeopleSaveItGivesTheCleanFilesCells(t *testing.T) {
 		"device,time,speed\n":          "named 'key'",
 		"a,1\nkey,f:a\nb,2\n":          "line 1: no field",
 		"key,speed\n":                  "'speed' names no family",
-		"key,f:a\rk,x\r":               `bare \r`,
 		"\xff\xfek\x00e\x00y\x00,\x00": "UTF-8",
 	} {
 		if _, err := r.importText(&Import{Job: job}, text); !strings.Contains(fmt.Sprint(err), cause) {

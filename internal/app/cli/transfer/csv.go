@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/terntables/tern"
@@ -13,29 +14,48 @@ import (
 // cellHeader begins a CSV file that has a line for each cell.
 const cellHeader = "key,family,qualifier,timestamp,value"
 
-func appendCSV(out []byte, row tern.Row) []byte {
+// cellLines is a way to write a line for each cell.
+type cellLines struct {
+	separator   byte
+	appendField func(out, raw []byte) []byte
+	aggregates  aggregates
+}
+
+func (l cellLines) appendRow(out []byte, row tern.Row) []byte {
 	from := len(out)
-	out = appendField(out, row.Key)
+	out = append(l.appendField(out, row.Key), l.separator)
 	key := out[from:]
 	for i, c := range row.Cells {
 		if i > 0 {
 			out = append(out, key...)
 		}
-		out = append(append(append(out, ','), c.Family...), ',')
-		out = append(appendField(out, c.Qualifier), ',')
+		out = append(l.appendField(out, []byte(c.Family)), l.separator)
+		out = append(l.appendField(out, c.Qualifier), l.separator)
 		if out = strconv.AppendInt(out, int64(c.Timestamp), 10); mapping.NeedsUnit(int64(c.Timestamp)) {
 			out = append(out, "us"...)
 		}
-		out = append(appendField(append(out, ','), c.Value), '\n')
+		out = append(l.aggregates.appendValue(append(out, l.separator), &c, `\x`, l.appendField), '\n')
 	}
 	return out
 }
 
-func appendField(out, raw []byte) []byte {
-	if bytes.IndexByte(raw, ',') < 0 && bytes.IndexByte(raw, '"') < 0 {
-		return keys.AppendEscaped(out, raw, `\x`)
+// aggregates is the names of the families that hold numbers of 8 bytes.
+type aggregates []string
+
+// appendValue is appendText, unless the bytes of an aggregate spell a number in decimal. It then escapes them all, with mark.
+func (a aggregates) appendValue(out []byte, c *tern.Cell, mark string, appendText func(out, raw []byte) []byte) []byte {
+	if !slices.Contains(a, c.Family) || !spellsNumber(c.Value) {
+		return appendText(out, c.Value)
 	}
-	return append(appendQuoted(append(out, '"'), raw, `\x`, `""`), '"')
+	for _, b := range c.Value {
+		out = fmt.Appendf(out, "%s%02x", mark, b)
+	}
+	return out
+}
+
+func spellsNumber(text []byte) bool {
+	_, err := strconv.ParseFloat(string(text), 64)
+	return err == nil
 }
 
 // appendQuoted escapes raw, and writes each quotation mark in it as quote.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -38,9 +37,12 @@ type entries struct {
 	timestamp tern.Timestamp   // For cells that have none.
 	fixedTime bool             // The user chose it, so it also fills in a timestamp that was left empty.
 	expiry    *mapping.Expiry
+	decimal   string // As in Import.
+	allData   bool   // Likewise.
 
 	*arena
 	preview *[]tern.Cell // Gets every cell, unless it is nil.
+	note    string       // As in mapping.Row.
 	stamped bool         // Some cell has been given timestamp.
 	tooOld  error        // By that, it has expired.
 
@@ -71,6 +73,7 @@ type arena struct {
 	mutations []tern.Mutation
 	unstamped []unstamped
 	prints    []fingerprint
+	sheet     [][]byte
 }
 
 var spareArenas = sync.Pool{New: func() any { return new(arena) }}
@@ -80,14 +83,20 @@ func (e *entries) recycle() {
 	clear(e.records)
 	clear(e.mutations)
 	clear(e.unstamped)
-	spareArenas.Put(&arena{e.records[:0], e.mutations[:0], e.unstamped[:0], e.prints[:0]})
+	clear(e.sheet)
+	spareArenas.Put(&arena{e.records[:0], e.mutations[:0], e.unstamped[:0], e.prints[:0], e.sheet[:0]})
 	e.arena = nil
 }
 
 // line is a record that has been parsed.
 type line struct {
 	record
-	why error // It is left out. The fields below are then of no use.
+	why error // It is left out. The fields from key on are then of no use.
+
+	// Of a CSV line for a whole row, even if it is left out.
+	fields [][]byte
+	dated  bool // Its time has a digit, so it is neither a header nor totals.
+	marks  decimalMarks
 
 	key            []byte
 	row            uint64 // A hash of key, which is the same in every run.
@@ -157,8 +166,11 @@ func (e *entries) put(family, qualifier, timestamp, value []byte) (err error) {
 	}
 	f := e.families.Find(family)
 	if err == nil && f != nil && f.Aggregate != schema.Plain {
-		if c.Kind = cell.Add; len(c.Value) != 8 || len(value) == 8 && e.mayBeDecimal(value) {
-			err = fmt.Errorf(`family %q keeps a %v: give its values as 8 bytes, big-endian, such as \x00\x00\x00\x00\x00\x00\x00\x07`, family, f.Aggregate)
+		const asBytes = `family %q keeps a %v: give its values as 8 bytes, big-endian, such as \x00\x00\x00\x00\x00\x00\x00\x07`
+		if c.Kind = cell.Add; len(c.Value) != 8 {
+			err = fmt.Errorf(asBytes, family, f.Aggregate)
+		} else if len(value) == 8 && e.mayBeDecimal(value) {
+			err = fmt.Errorf(asBytes+", or --escaped if these 8 characters are the bytes", family, f.Aggregate)
 		}
 	}
 	if err = cmp.Or(err, e.families.Check(&c)); err != nil {
@@ -216,8 +228,7 @@ func (e *entries) readTime(text []byte) (micros int64, err error) {
 
 // mayBeDecimal is for an aggregate's value of eight characters, which would else be taken for the bytes of a huge number.
 func (e *entries) mayBeDecimal(value []byte) bool {
-	_, err := strconv.ParseFloat(string(value), 64)
-	return e.escapes != Escaped && (!e.asExported || err == nil)
+	return e.escapes != Escaped && (!e.asExported || spellsNumber(value))
 }
 
 // good yields the lines that are to be written.

@@ -17,6 +17,7 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/atomicfile"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // Export writes the rows of a table as text.
@@ -31,6 +32,8 @@ type Export struct {
 
 	// How far it has come: cells over all its runs, and tablets in this one.
 	Cells, Tablets, TabletsDone atomic.Int64
+
+	appendRow func([]byte, tern.Row) []byte
 }
 
 func (ex *Export) fresh() checkpoint {
@@ -129,6 +132,9 @@ func (ex *Export) cutAtTablets(ctx context.Context, left []keys.Range) (pieces [
 
 // run saves now and then, and when it ends. What is left of a piece is nil once that is nothing.
 func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left []*keys.Range, save func(checkpoint) error) (err error) {
+	if err := ex.chooseLines(ctx); err != nil {
+		return err
+	}
 	ex.Cells.Store(now.Cells)
 	ex.Tablets.Store(int64(len(left)))
 	write := func(p passage) error {
@@ -171,6 +177,26 @@ func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left [
 	}
 }
 
+// chooseLines sets appendRow.
+func (ex *Export) chooseLines(ctx context.Context) error {
+	table, err := ex.Client.DescribeTable(ctx, ex.Table)
+	var numeric aggregates
+	for _, f := range table.Families {
+		if f.Aggregate != 0 {
+			numeric = append(numeric, f.Name)
+		}
+	}
+	switch ex.Format {
+	case JSONLines:
+		ex.appendRow = numeric.appendJSON
+	case CSV:
+		ex.appendRow = cellLines{',', rowtext.AppendField, numeric}.appendRow
+	case Parquet:
+		ex.appendRow = cellLines{'\t', func(out, raw []byte) []byte { return keys.AppendEscaped(out, raw, `\x`) }, numeric}.appendRow
+	}
+	return err
+}
+
 // joined makes one range of pieces that touch, so a checkpoint is small however many tablets there are.
 func joined(pieces []*keys.Range) (ranges []keys.Range) {
 	for _, p := range pieces {
@@ -195,10 +221,7 @@ func (ex *Export) scanAll(ctx context.Context, pieces []*keys.Range, passages ch
 }
 
 func (ex *Export) scan(ctx context.Context, piece int, rows keys.Range, passages chan<- passage) error {
-	w := passageWriter{appendRow: appendJSON, passage: passage{piece: piece}}
-	if ex.Format != JSONLines {
-		w.appendRow = appendCSV
-	}
+	w := passageWriter{appendRow: ex.appendRow, passage: passage{piece: piece}}
 	w.send = func(p passage) error {
 		select {
 		case passages <- p:

@@ -52,6 +52,7 @@ type headerColumn struct {
 // readHeader passes over empty rows, and a title or comments.
 func readHeader(text *cutter, blank entries) (*header, error) {
 	var refusal error // Of the first line, if no header follows.
+	var doubtful []doubtfulTitle
 	for titles := 0; titles <= maxTitles; {
 		chunk, records, err := text.cut(0)
 		if errors.Is(err, io.EOF) {
@@ -69,20 +70,45 @@ func readHeader(text *cutter, blank entries) (*header, error) {
 		}
 		h, err := parseHeader(line, blank)
 		if err == nil {
-			return h, nil
+			return h, h.checkSetting(doubtful, blank.times)
 		}
 		err = fmt.Errorf("line %d: %w", records[0].first, err)
 		if !isTitle(words) {
-			return nil, err
+			if _, names := splitHeader(line); names != nil || checkHeaderText(line) != nil {
+				return nil, err
+			}
+			doubtful = append(doubtful, doubtfulTitle{words, err})
 		}
 		if titles++; refusal == nil {
 			refusal = err
 		}
 	}
+	if len(doubtful) > 0 {
+		refusal = doubtful[0].notHeader
+	}
 	if refusal == nil {
 		refusal = errors.New("there is no header: a CSV file begins with the names of its fields")
 	}
 	return nil, refusal
+}
+
+// doubtfulTitle is a line above the header that has a separator. It is a title if the header has another.
+type doubtfulTitle struct {
+	words     []byte
+	notHeader error
+}
+
+// checkSetting refuses a header that has data above it, or leaves a flag without effect.
+func (h *header) checkSetting(above []doubtfulTitle, times mapping.Times) error {
+	for _, title := range above {
+		if bytes.IndexByte(title.words, h.dialect.separator) >= 0 {
+			return title.notHeader
+		}
+	}
+	if times.Flag() != "" && h.at[timestampField] < 0 {
+		return fmt.Errorf("%s has no use, since the header has no field named 'timestamp'", times.Flag())
+	}
+	return nil
 }
 
 // isTitle takes a line less its empty fields. Readings above a header must not pass for a title.
@@ -179,6 +205,9 @@ func (h *header) parse(e *entries, record []byte) (key []byte, err error) {
 	if e.fields, err = h.dialect.appendFields(e.fields[:0], record); err != nil {
 		return nil, err
 	}
+	if h.columns != nil {
+		e.keepFields(h.at[timestampField])
+	}
 	if err := h.checkFields(e); err != nil {
 		return nil, err
 	}
@@ -200,11 +229,15 @@ func (h *header) parse(e *entries, record []byte) (key []byte, err error) {
 	}
 	e.asExported = false
 	for _, c := range h.columns {
-		if value := e.fields[c.at]; value != nil && err == nil {
+		value, err := e.readNumber(c.qualifier, e.fields[c.at], h.dialect, false)
+		if value != nil {
 			err = e.put(c.family, c.qualifier, timestamp, value)
 		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return e.fields[h.at[keyField]], err
+	return e.fields[h.at[keyField]], nil
 }
 
 func (h *header) putCell(e *entries, timestamp []byte) error {
@@ -216,7 +249,15 @@ func (h *header) putCell(e *entries, timestamp []byte) error {
 	if err != nil {
 		return err
 	}
-	return e.put(e.fields[h.at[familyField]], qualifier, timestamp, e.fields[h.at[valueField]])
+	family, err := e.unescape(e.fields[h.at[familyField]])
+	value := e.fields[h.at[valueField]]
+	if err == nil && (e.decimal != "" || h.dialect.separator != ',') { // An export's values are any text.
+		value, err = e.readNumber([]byte("value"), value, h.dialect, false)
+	}
+	if err != nil {
+		return err
+	}
+	return e.put(family, qualifier, timestamp, value)
 }
 
 // checkFields says why the record in hand is not one of data under this header.
@@ -228,7 +269,9 @@ func (h *header) checkFields(e *entries) error {
 		if slices.EqualFunc(e.fields, h.names, func(f []byte, name string) bool { return string(f) == name }) {
 			return errSameHeader
 		}
-		return errOtherHeader
+		if e.mayBeHeader() {
+			return errOtherHeader
+		}
 	}
 	if len(e.fields) != len(h.names) {
 		return fmt.Errorf("it has %d fields, and the header %d", len(e.fields), len(h.names))
@@ -250,7 +293,7 @@ func isHeader(e *entries) bool {
 	named := 0
 	for _, f := range e.fields {
 		family, _, isColumn := bytes.Cut(bytes.TrimSpace(f), []byte(":"))
-		if mapping.IsDigits(string(bytes.TrimSuffix(f, []byte("us")))) { // An export's line, whatever else it has.
+		if shapeOf(bytes.TrimSuffix(f, []byte("us"))) == number { // A line of data, whatever else it has.
 			return false
 		} else if isColumn && e.families.Find(family) != nil || fieldNamed(string(f)) > keyField {
 			named++

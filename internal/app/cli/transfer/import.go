@@ -47,6 +47,10 @@ type Import struct {
 	Escapes   Escapes
 	Times     mapping.Times
 	Timestamp tern.Timestamp // For cells that have none. ServerTime means the start of the job, or else see Stream.
+	// Decimal is "comma" or "point". If it is empty, a number that depends on it makes a CSV line bad.
+	Decimal string
+	// AllData takes no CSV line for totals or another header.
+	AllData bool
 	// Stream makes ServerTime mean the time at which each line is read.
 	Stream bool
 	// Pipe says that the input is no regular file. A last line without its line end is then an error.
@@ -62,6 +66,8 @@ type Import struct {
 	Bytes, Cells, Expired, BadLines atomic.Int64
 	// Repeats is set when Run returns nil. It is of all the runs.
 	Repeats Repeats
+
+	noted bool // OnNote has had a note of the mapping.
 }
 
 // backlog is the chunks that have been read, and not yet taken to be written.
@@ -104,7 +110,12 @@ func (im *Import) job() string {
 		job += ", order " + im.Times.Order
 	}
 	if r := im.Readings; r != nil {
-		job += fmt.Sprintf(", %v, keep case %t, decimal %s", r.Mapping, r.KeepCase, cmp.Or(r.Decimal, "unnamed"))
+		job += fmt.Sprintf(", %v, keep case %t, decimal %s", r.Mapping, r.Mapping.KeepsCase(), cmp.Or(im.Decimal, "unnamed"))
+	} else if im.Decimal != "" {
+		job += ", decimal " + im.Decimal
+	}
+	if im.AllData {
+		job += ", all data"
 	}
 	return job
 }
@@ -238,6 +249,7 @@ func outlast(ctx context.Context, grace time.Duration) (context.Context, context
 func (im *Import) prepare(ctx context.Context, text *cutter, timestamp tern.Timestamp) (parser, entries, error) {
 	text.pipe = im.Pipe
 	blank := entries{escapes: im.Escapes, times: im.Times, timestamp: timestamp, fixedTime: im.Timestamp != tern.ServerTime}
+	blank.decimal, blank.allData = im.Decimal, im.AllData
 	table, err := im.Client.DescribeTable(ctx, im.Table)
 	if err == nil {
 		blank.expiry, err = mapping.WatchExpiry(ctx, im.Table, im.Client.ExpiredBefore)
@@ -257,6 +269,7 @@ func (im *Import) prepare(ctx context.Context, text *cutter, timestamp tern.Time
 	if err != nil {
 		return nil, blank, err
 	}
+	_ = blank.mapping.FollowColumns(ctx, im.Client.Table(im.Table), family.Name) // If that matters to a row, its note says so.
 	parse, err := im.readingsParser(text, blank.families.Find([]byte(family.Name)))
 	return parse, blank, err
 }
@@ -413,6 +426,10 @@ func (im *Import) stopAt(c *chunk, writer *writers, now checkpoint) error {
 // report tells of a chunk's bad lines. Those that are bad for an earlier line's sake are told of together.
 // It returns errAllBad if there are too many, and neither this chunk nor an earlier one has a good line.
 func (im *Import) report(c *chunk, anyGood bool) error {
+	if c.note != "" && !im.noted {
+		im.noted = true
+		im.OnNote(c.note)
+	}
 	for i := 0; i < len(c.records); i++ {
 		l := &c.records[i]
 		if l.why == nil || l.passedOver() {

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"compress/bzip2"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
+	"golang.org/x/text/encoding/unicode"
 )
 
 // decompressors are named by how a file's name ends.
@@ -41,7 +43,8 @@ func (im *Import) Open(file *os.File) (text io.ReadCloser, done func() float64, 
 	}
 	im.Pipe = !info.Mode().IsRegular()
 	_, ending := CutCompression(file.Name())
-	text, read, size := io.NopCloser(file), &im.Bytes, info.Size()
+	counted := &countingReader{in: file}
+	read, size := &counted.bytes, info.Size()
 	switch {
 	case im.Format == Parquet && (im.Pipe || ending != ""):
 		err = errors.New("a Parquet file is read from its end, so it cannot come through a pipe or be compressed as a whole")
@@ -49,8 +52,9 @@ func (im *Import) Open(file *os.File) (text io.ReadCloser, done func() float64, 
 		read = new(atomic.Int64)
 		text, size, err = openParquet(file, size, im.Readings == nil, read)
 	case ending != "":
-		counted := &countingReader{in: file}
-		text, read = decompress(counted, ending), &counted.bytes
+		text = &textReader{ReadCloser: decompress(counted, ending)}
+	default:
+		text = &textReader{ReadCloser: io.NopCloser(counted)}
 	}
 	return text, func() float64 {
 		if size == 0 { // A pipe has none.
@@ -58,6 +62,42 @@ func (im *Import) Open(file *os.File) (text io.ReadCloser, done func() float64, 
 		}
 		return float64(read.Load()) / float64(size)
 	}, err
+}
+
+// signatures begin the files that are no text, and that an import may get under a text's name.
+var signatures = map[string]string{
+	"\x1f\x8b":         "compressed by gzip: end its name in .gz, or decompress it",
+	"\x28\xb5\x2f\xfd": "compressed by zstd: end its name in .zst, or decompress it",
+	"BZh9":             "compressed by bzip2: end its name in .bz2, or decompress it",
+	"\xfd7zX":          "compressed by xz: end its name in .xz, or decompress it",
+	"PK\x03\x04":       "a compressed ZIP archive or a workbook: unpack it, or save the sheet as CSV",
+	"PAR1\x15":         "Parquet: give --format parquet",
+}
+
+// textReader gives UTF-8, also of a file that has the byte order mark of UTF-16. It reads nothing until it is read.
+type textReader struct {
+	io.ReadCloser
+	text io.Reader
+}
+
+func (r *textReader) Read(p []byte) (int, error) {
+	if r.text == nil {
+		in := bufio.NewReader(r.ReadCloser)
+		first, err := in.Peek(len("PAR1\x15"))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+		for signature, kind := range signatures {
+			if bytes.HasPrefix(first, []byte(signature)) {
+				return 0, errors.New("the file is " + kind)
+			}
+		}
+		r.text = in
+		if bytes.HasPrefix(first, []byte("\xff\xfe")) || bytes.HasPrefix(first, []byte("\xfe\xff")) {
+			r.text = unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(in)
+		}
+	}
+	return r.text.Read(p)
 }
 
 type countingReader struct {

@@ -21,7 +21,7 @@ const (
 	fullLineCells = 10_000
 )
 
-func appendJSON(out []byte, row tern.Row) []byte {
+func (a aggregates) appendJSON(out []byte, row tern.Row) []byte {
 	for cells := row.Cells; len(cells) > 0; {
 		full, rest := len(out)+fullLineBytes, max(0, len(cells)-fullLineCells)
 		out = append(appendString(append(out, `{"key":"`...), row.Key), `","cells":[`...)
@@ -33,7 +33,7 @@ func appendJSON(out []byte, row tern.Row) []byte {
 			if mapping.NeedsUnit(int64(c.Timestamp)) {
 				out = append(out, `,"unit":"us"`...)
 			}
-			out = append(appendString(append(out, `,"value":"`...), c.Value), `"},`...)
+			out = append(a.appendValue(append(out, `,"value":"`...), c, `\\x`, appendString), `"},`...)
 		}
 		out = append(out[:len(out)-1], "]}\n"...)
 	}

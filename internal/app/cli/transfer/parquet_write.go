@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/parquet-go/parquet-go"
@@ -22,7 +23,7 @@ type parquetCell struct {
 	Value     string `parquet:"value"`
 }
 
-// writeParquet takes the lines of appendCSV.
+// writeParquet takes a line for each cell, with tabs between its escaped fields.
 func writeParquet(out io.Writer, text io.Reader) error {
 	w := parquet.NewWriter(out, parquet.SchemaOf(parquetCell{}), parquet.Compression(&parquet.Zstd), parquet.SkipPageBounds("value"))
 	rows := []parquet.Row{make(parquet.Row, len(fieldNames))}
@@ -34,9 +35,7 @@ func writeParquet(out io.Writer, text io.Reader) error {
 		} else if err != nil {
 			return err
 		}
-		if fields, err = (dialect{separator: ','}).appendFields(fields[:0], line[:len(line)-1]); err != nil {
-			return err
-		}
+		fields = slices.AppendSeq(fields[:0], bytes.SplitSeq(line[:len(line)-1], []byte("\t")))
 		for i, field := range fields {
 			rows[0][i] = parquet.ByteArrayValue(field).Level(0, 0, i)
 		}

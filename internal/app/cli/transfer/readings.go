@@ -2,10 +2,10 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -18,10 +18,6 @@ import (
 // Readings says how to import a file of ordinary records, which knows nothing of keys and families.
 type Readings struct {
 	Mapping *mapping.Mapping
-	// KeepCase keeps the capitals of a CSV header in the columns' names.
-	KeepCase bool
-	// Decimal is "comma" or "point". If it is empty, 1,5 makes a line bad in a file whose separator is not the comma.
-	Decimal string
 	// MaxBad, unless it is zero, stops an import whose first so many lines are all bad.
 	MaxBad int64
 }
@@ -32,6 +28,7 @@ func (e *entries) putReading(family *schema.Family) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.note = cmp.Or(e.note, row.Note)
 	for _, c := range row.Columns {
 		e.putChecked(family, c.Name, row.Timestamp, c.Value)
 	}
@@ -65,10 +62,11 @@ func jsonReadings(family *schema.Family, escapes Escapes) parser {
 // readingsHeader is the header of a CSV file of ordinary records.
 type readingsHeader struct {
 	*Readings
-	family       *schema.Family
-	dialect      dialect
-	names        [][]byte  // Nil for a field that has none.
-	beginsNoName [256]bool // Set for the digits and signs with which none begins.
+	family   *schema.Family
+	dialect  dialect
+	names    [][]byte // Nil for a field that has none.
+	required []bool   // By field: the key or the time needs it.
+	timeAt   int      // Or -1.
 }
 
 // readHeader takes the first line that names all the fields that the mapping needs.
@@ -90,7 +88,10 @@ func (r *Readings) readHeader(text *cutter, family *schema.Family, note func(str
 		}
 		h := &readingsHeader{Readings: r, family: family}
 		if h.dialect, h.names = splitWidest(line.text, r.namesAll); len(h.names) > 1 {
-			return h, errors.Join(h.passOver(above, note), h.nameColumns(note))
+			if err := h.nameColumns(note); err != nil {
+				return nil, err
+			}
+			return h, h.passOver(above, note)
 		}
 		if len(bytes.Trim(line.text, separators+` "`)) > 0 {
 			above = append(above, line)
@@ -141,10 +142,12 @@ func (r *Readings) whyNoHeader(lines []numberedLine) error {
 	err, most := errors.New("there is no header: a CSV file begins with the names of its fields"), 0
 	for _, line := range lines {
 		_, fields := splitWidest(line.text, func([][]byte) bool { return true })
-		if len(fields) <= most {
+		if len(fields) <= most && most > 0 {
 			continue
 		}
-		if most = len(fields); most == 1 {
+		if most = len(fields); bytes.Count(line.text, []byte(`"`))%2 == 1 {
+			err = fmt.Errorf("line %d: %.200q opens a quote that nothing closes", line.number, line.text)
+		} else if most == 1 {
 			err = fmt.Errorf("line %d: %.200q has no comma, semicolon, tab or | between the names of its fields", line.number, line.text)
 		} else {
 			err = fmt.Errorf("line %d: the header %.200q has no field '%s', which --key or --time names",
@@ -158,7 +161,7 @@ func (r *Readings) whyNoHeader(lines []numberedLine) error {
 func (h *readingsHeader) passOver(above []numberedLine, note func(string)) error {
 	for _, line := range above {
 		fields, _ := h.dialect.appendFields(nil, bytes.Clone(line.text))
-		if len(fields) == len(h.names) && !isTitle(bytes.TrimRight(line.text, separators+` "`)) && h.mayHaveTime(fields) {
+		if len(fields) == len(h.names) && !isTitle(bytes.TrimRight(line.text, separators+` "`)) && (h.timeAt < 0 || hasDigitAt(fields, h.timeAt)) {
 			return fmt.Errorf("line %d stands above the header, and may be a reading: move it below, or delete it", line.number)
 		}
 		note(fmt.Sprintf("line %d is passed over as a title: %.64q", line.number, line.text))
@@ -166,23 +169,15 @@ func (h *readingsHeader) passOver(above []numberedLine, note func(string)) error
 	return nil
 }
 
-// mayHaveTime is false if a record has no digit where its time should be.
-func (h *readingsHeader) mayHaveTime(fields [][]byte) bool {
-	name := h.Mapping.TimeField()
-	at := slices.IndexFunc(h.names, func(n []byte) bool { return sameName(n, []byte(name)) })
-	return name == "" || at < 0 || bytes.ContainsAny(fields[at], "0123456789")
-}
-
 // nameColumns makes the names the same however a spreadsheet or a database has capitalised them.
-func (h *readingsHeader) nameColumns(note func(string)) error {
-	for _, c := range []byte("0123456789+-") {
-		h.beginsNoName[c] = !slices.ContainsFunc(h.names, func(n []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(n), []byte{c}) })
-	}
+func (h *readingsHeader) nameColumns(note func(string)) (err error) {
 	var example []byte
 	for i, name := range h.names {
-		if name = bytes.TrimSpace(name); !h.KeepCase && !bytes.Equal(name, bytes.ToLower(name)) {
-			example, name = name, bytes.ToLower(name)
+		name = bytes.TrimSpace(name)
+		if column := h.Mapping.HeaderName(name); !bytes.Equal(name, column) {
+			example, name = name, column
 		}
+		h.required = append(h.required, slices.ContainsFunc(h.Mapping.Required(), func(n string) bool { return sameName(name, []byte(n)) }))
 		if h.names[i] = name; len(name) > 0 && slices.ContainsFunc(h.names[:i], func(n []byte) bool { return bytes.Equal(n, name) }) {
 			return fmt.Errorf("the header has %.64q twice: rename one or, if they differ in case, give --keep-case", name)
 		}
@@ -190,18 +185,21 @@ func (h *readingsHeader) nameColumns(note func(string)) error {
 	if example != nil {
 		note(fmt.Sprintf("the header's names are taken in lower case, as %.64q for %.64q: --keep-case keeps them", bytes.ToLower(example), example))
 	}
+	if h.timeAt, err = h.Mapping.CheckHeader(h.names); err != nil {
+		return fmt.Errorf("the header: %w", err)
+	}
 	return nil
 }
 
 // parse is the parser of the lines that follow.
 func (h *readingsHeader) parse(e *entries, record []byte) (key []byte, err error) {
 	joined := h.dialect.joinsWholeLines(record, len(h.names))
-	mayHaveDecimalComma := h.Decimal == "comma" || h.Decimal == "" && h.dialect.separator != ',' && bytes.IndexByte(record, ',') >= 0
 	record = bytes.TrimPrefix(record, []byte(byteOrderMark)) // Files may have been joined.
 	if e.fields, err = h.dialect.appendFields(e.fields[:0], record); err != nil {
 		return nil, err
 	}
-	if err := h.checkFields(e.fields); err != nil {
+	e.keepFields(h.timeAt)
+	if err := h.checkFields(e); err != nil {
 		return nil, err
 	}
 	if joined {
@@ -214,10 +212,8 @@ func (h *readingsHeader) parse(e *entries, record []byte) (key []byte, err error
 		} else if len(h.names[i]) == 0 {
 			return nil, fmt.Errorf("field %d has a value, and no name in the header: name it or, if it numbers the rows as pandas and R do, leave it out", i+1)
 		}
-		if mayHaveDecimalComma {
-			if value, err = h.withDecimalPoint(value); err != nil {
-				return nil, fmt.Errorf("its %s, %s, %w", h.names[i], e.fields[i], err)
-			}
+		if value, err = e.readNumber(h.names[i], value, h.dialect, h.required[i]); err != nil {
+			return nil, err
 		}
 		if len(h.names[i]) > 0 {
 			e.reading = append(e.reading, mapping.Field{Name: h.names[i], Value: value})
@@ -227,14 +223,14 @@ func (h *readingsHeader) parse(e *entries, record []byte) (key []byte, err error
 }
 
 // checkFields says why a record is not one of data under this header.
-func (h *readingsHeader) checkFields(fields [][]byte) error {
-	switch {
+func (h *readingsHeader) checkFields(e *entries) error {
+	switch fields := e.fields; {
 	case !slices.ContainsFunc(fields, func(f []byte) bool { return len(bytes.TrimSpace(f)) > 0 }):
 		return errEmptyRow
 	case slices.EqualFunc(fields, h.names, sameName):
 		return errSameHeader
-	case h.isHeader(fields):
-		return errOtherHeader
+	case e.mayBeHeader() && h.isHeader(fields):
+		return errLikeHeader
 	case len(fields) != len(h.names):
 		return fmt.Errorf("it has %d fields, and the header %d", len(fields), len(h.names))
 	}
@@ -242,17 +238,15 @@ func (h *readingsHeader) checkFields(fields [][]byte) error {
 }
 
 // isHeader reports whether a record has the name of a field that the mapping needs, and another of the header's names.
+// One with a number is data, unless that first name stands in its own place.
 func (h *readingsHeader) isHeader(fields [][]byte) bool {
-	words := 0
-	for _, f := range fields {
-		if len(f) > 0 && !h.beginsNoName[f[0]] {
-			words++
+	anywhere, inPlace := false, false
+	for i, name := range h.names {
+		if h.required[i] {
+			anywhere, inPlace = anywhere || hasName(fields, name), inPlace || i < len(fields) && sameName(fields[i], name)
 		}
 	}
-	if words < 2 {
-		return false // As nearly every line does.
-	}
-	if !slices.ContainsFunc(h.Mapping.Required(), func(name string) bool { return hasName(fields, []byte(name)) }) {
+	if !anywhere || !inPlace && slices.ContainsFunc(fields, func(f []byte) bool { return shapeOf(f) == number && !hasName(h.names, f) }) {
 		return false
 	}
 	named := 0
@@ -264,30 +258,12 @@ func (h *readingsHeader) isHeader(fields [][]byte) bool {
 	return named > 1
 }
 
-var (
-	decimalComma  = regexp.MustCompile(`^[-+]?(\d+|\d{1,3}(\.\d{3})+),\d+([eE][-+]?\d+)?$`)
-	pointOrGroups = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}\.\d{3}$`)
-)
-
-// withDecimalPoint leaves all but a number with a decimal comma as it is.
-func (h *readingsHeader) withDecimalPoint(value []byte) ([]byte, error) {
-	switch hasComma := bytes.IndexByte(value, ',') >= 0; {
-	case !hasComma && h.Decimal != "" && len(value) <= len("-123.456") && pointOrGroups.Match(value):
-		return nil, errors.New("has a point that may set thousands apart, by --decimal comma: save the file without those")
-	case !hasComma || !decimalComma.Match(value):
-		return value, nil
-	case h.Decimal == "":
-		return nil, errors.New("may have a decimal comma: give --decimal comma to store it with a point, or --decimal point to store it as it is")
-	}
-	return bytes.ReplaceAll(bytes.ReplaceAll(value, []byte("."), nil), []byte(","), []byte(".")), nil
-}
-
 func checkHeaderText(line []byte) error {
 	switch {
 	case !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0:
 		return errNotText
 	case bytes.IndexByte(line, '\r') >= 0:
-		return errors.New(`its lines end in a bare \r: save the file with \n or \r\n`)
+		return errors.New(`it has a \r that ends no line: remove that, or close the quote before it`)
 	}
 	return nil
 }

@@ -78,7 +78,7 @@ func TestFilesAsPeopleSaveThemGiveTheCleanFilesRows(t *testing.T) {
 		im, said := r.readings(name, CSV, "{device}#{time}")
 		switch name {
 		case "commas":
-			im.Readings.Decimal = "comma"
+			im.Decimal = "comma"
 		case "json":
 			im.Format = JSONLines
 		}

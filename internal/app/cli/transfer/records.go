@@ -36,9 +36,10 @@ type record struct {
 // cutter cuts its input into chunks of whole records. It never waits for input while it
 // holds a whole record, so where the chunks end depends on how the input arrives.
 type cutter struct {
-	in      io.Reader
-	csv     bool
-	dialect dialect
+	in          io.Reader
+	csv         bool
+	dialect     dialect
+	bareReturns bool // See findLineEnd.
 	// pipe says that the input also ends if its producer dies, perhaps in the middle of a line.
 	pipe bool
 	// Once interrupt has ended, the end of the input is not believed: the same signal may
@@ -95,9 +96,9 @@ func (c *cutter) cut(enough int) (text []byte, records []record, _ error) {
 // nextEnd returns the end of the record or blank line that begins at from, if all of it has arrived.
 func (c *cutter) nextEnd(from int) (end int, found bool) {
 	for c.searched < len(c.pending) {
-		n := bytes.IndexByte(c.pending[c.searched:], '\n')
-		if n < 0 {
-			c.searched = len(c.pending)
+		n, found := c.findLineEnd(c.pending[c.searched:])
+		if !found {
+			c.searched += n
 			break
 		}
 		c.searched += n + 1
@@ -113,6 +114,28 @@ func (c *cutter) nextEnd(from int) (end int, found bool) {
 		c.endLine()
 	}
 	return c.line, true
+}
+
+// findLineEnd returns where the last byte of a line is, or else how much of the text has none.
+// A bare \r ends lines only if it ends the first, as in the files of some spreadsheets on a Mac.
+func (c *cutter) findLineEnd(text []byte) (at int, found bool) {
+	if c.bareReturns || c.lines+c.joined == 0 {
+		at = bytes.IndexAny(text, "\r\n")
+	} else {
+		at = bytes.IndexByte(text, '\n')
+	}
+	switch {
+	case at < 0:
+		return len(text), false
+	case text[at] == '\n':
+		return at, true
+	}
+	after := bytes.TrimPrefix(text[at+1:], []byte("\r")) // A text file of Windows may have \r\r\n.
+	if len(after) > 0 && after[0] == '\n' {
+		return len(text) - len(after), true
+	}
+	c.bareReturns = c.bareReturns || len(after) > 0 || errors.Is(c.err, io.EOF)
+	return at, c.bareReturns
 }
 
 func (c *cutter) endLine() {

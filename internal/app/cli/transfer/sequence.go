@@ -10,6 +10,7 @@ var (
 	errEmptyRow    = errors.New("all its fields are empty")
 	errSameHeader  = errors.New("it repeats the header")
 	errOtherHeader = errors.New("it is a second header, which differs from the first: import each part by itself")
+	errLikeHeader  = fmt.Errorf("%w. If it is data, give --all-data", errOtherHeader)
 )
 
 var errUnderOtherHeader = errors.New("it stands under a second header, so its fields may be in another order")
@@ -32,12 +33,19 @@ type sequence struct {
 	otherHeader bool
 	timing      timing // Of the first line that has one.
 	timingLine  int64
+	columns     columns
+	marks       decimalMarks
 }
 
 // judge must be given the chunks in order.
 func (s *sequence) judge(e *entries) {
 	for i := range e.records {
-		switch l := &e.records[i]; {
+		l := &e.records[i]
+		if !s.otherHeader {
+			s.columns.judge(l)
+			s.marks.judge(l)
+		}
+		switch {
 		case l.why == nil && !s.otherHeader:
 			s.checkTiming(l, e.fixedTime)
 		case errors.Is(l.why, errOtherHeader), errors.Is(l.why, errSameHeader):

@@ -18,11 +18,14 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/rowtext"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/test/clustertest"
 )
 
 var formats = []Format{CSV, JSONLines}
+
+var appendCSV = cellLines{separator: ',', appendField: rowtext.AppendField}.appendRow
 
 type rig struct {
 	*testing.T
@@ -288,7 +291,7 @@ func FuzzLines(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key, qualifier, value []byte) {
 		row := tern.Row{Key: key, Cells: []tern.Cell{{Family: "f", Qualifier: qualifier, Timestamp: 1, Value: value}}}
 		show := func(key []byte, m tern.Mutation) string { return fmt.Sprintf("%q %v", key, m) }
-		for format, text := range map[Format][]byte{CSV: appendCSV([]byte(cellHeader+"\n"), row), JSONLines: appendJSON(nil, row)} {
+		for format, text := range map[Format][]byte{CSV: appendCSV([]byte(cellHeader+"\n"), row), JSONLines: aggregates(nil).appendJSON(nil, row)} {
 			parseAll(format, value) // Whatever it is, it must not panic.
 			if schema.CheckRowKey(key) != nil || len(qualifier) > cell.MaxQualifierBytes {
 				continue

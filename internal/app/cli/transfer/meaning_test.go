@@ -1,0 +1,152 @@
+package transfer
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/gateway/mapping"
+)
+
+// meaning is a file, the flags of its import, the values that this stores, and a part of what it says.
+type meaning struct {
+	text, key, decimal string
+	format             Format
+	times              mapping.Times
+	allData            bool
+	values, cause      string
+}
+
+func (r rig) checkMeanings(cases ...meaning) {
+	for i, c := range cases {
+		im, said := r.readings(fmt.Sprint("t", i), cmp.Or(c.format, CSV), "{unused}")
+		im.Decimal, im.AllData, im.Times, im.Readings = c.decimal, c.allData, c.times, nil
+		if c.key != "" {
+			m, err := mapping.New(c.key, "", "f", c.times)
+			testkit.Check(r, err)
+			im.Readings = &Readings{Mapping: m}
+		}
+		err := r.importFile(im, "in", []byte(c.text))
+		var values []string
+		for _, cell := range r.cells(im.Table) {
+			values = append(values, cell[strings.IndexByte(cell, '=')+1:])
+		}
+		failed := err != nil || im.BadLines.Load() > 0
+		if strings.Join(values, "|") != c.values || failed != (c.cause != "") || !strings.Contains(fmt.Sprint(said, err), c.cause) {
+			r.Errorf("%q stored %q, and said: %s%v", c.text, values, said, err)
+		}
+	}
+}
+
+// B230.
+func TestBugAFilesTimesAreUsedAndUselessTimeFlagsRefused(t *testing.T) {
+	const newer, older = "2027-01-08T09:00:00Z", "2027-01-07T09:00:00Z"
+	newRig(t).checkMeanings(
+		meaning{text: "id,Time,a\nx," + newer + ",80\nx," + older + ",10\n", key: "{id}", values: "80|10|" + newer + "|" + older},
+		meaning{
+			text: `{"id":1,"a":80,"timestamp":"9s"}` + "\n" + `{"id":1,"a":10,"timestamp":"8s"}`, format: JSONLines, key: "{id}", values: "80|10|9s|8s",
+		},
+		meaning{text: "id,time,a\nx,1:23.5,80\n", key: "{id}", cause: "--time none"},
+		meaning{text: "id,time,timestamp\nx,8s,9s\n", key: "{id}", cause: "say with --time"},
+		meaning{text: "id,ts,a\nx,1767862800,80\n", key: "{id}#{ts}", times: mapping.Times{Unit: "s"}, cause: "--time-unit has no use"},
+		meaning{text: `{"id":1,"a":2}`, format: JSONLines, key: "{id}", times: mapping.Times{Order: "dmy"}, cause: "--date-order has no use"},
+		meaning{text: "key,f:time\nx,2027-01-08\n", times: mapping.Times{Zone: time.UTC}, cause: "--time-zone has no use"},
+	)
+}
+
+// B244.
+func TestBugAPointBetweenThousandsIsNotStoredAsADecimalPoint(t *testing.T) {
+	const european = "id;km\na;987\nb;1.234\nc;1.100,5\nd;2.345\n"
+	newRig(t).checkMeanings(
+		meaning{text: european, key: "{id}", values: "987", cause: "3: the point in 1.234 may set thousands apart"},
+		meaning{text: european, key: "{id}", decimal: "comma", values: "987|1234|1100.5|2345"},
+		meaning{text: european, key: "{id}", decimal: "point", values: "987|1.234|1.100,5|2.345"},
+		meaning{text: "id;a;b;c;d\nx;1.234.567;1\u00a0234,5;192.168.100.200;0.123\n", key: "{id}", decimal: "comma", values: "1234567|1234.5|192.168.100.200|0.123"},
+		meaning{text: "id;a;b\nx;13.405;52.52\ny;13.406;52\n", key: "{id}", values: "13.405|52.52|13.406|52"},
+		meaning{text: "id,a\nx,13.405\ny,\"52,5\"\n", key: "{id}", values: "13.405", cause: "--decimal comma"},
+		meaning{text: "key;f:a\nx;52,5\n", cause: "--decimal comma"},
+		meaning{text: "key;f:a\nx;52,5\n", decimal: "comma", values: "52.5"},
+		meaning{text: cellHeader + "\nx,f,a,1,\"52,5\"\n", values: "52,5"},
+	)
+}
+
+// B245 and B307.
+func TestBugTotalsAndHeadersAreToldFromData(t *testing.T) {
+	const sheet, values = "key,f:a,f:b\ntruck-1,61,40\ntruck-2,63,41\n", "61|40|63|41"
+	newRig(t).checkMeanings(
+		meaning{text: sheet + "Total,124,81\n", values: values, cause: "4: it looks like a line of totals"},
+		meaning{text: sheet + "Yhteensä,124,81\n", values: values, cause: "totals"},
+		meaning{text: "id,a\nann,1\nbob,2\nAverage,1.5\n", key: "{id}", values: "1|2", cause: "totals"},
+		meaning{text: sheet + "vehicle,temperature,pm25\ntruck-3,90,2.4\n", values: values, cause: "5: it stands under a second header"},
+		meaning{text: "id,time,a\nx,8s,1\nunit,when,heat\ny,9s,2\n", key: "{id}#{time}", values: "1", cause: "second header"},
+		meaning{text: sheet + "Total,124,81\n", allData: true, values: "124|81|" + values},
+
+		meaning{text: sheet + "truck-3,124,81\ntruck-4,offline,unknown\nvan,NA,null\nyard,5,6\n", values: values + "|124|81|offline|unknown|NA|null|5|6"},
+		meaning{text: "key,f:a\na,1\nb,2\nc,3\nd,text\ntotal,10\n", values: "1|2|3|text|10"},
+		meaning{text: "id,time,a,b\nx,8s,a,id\ny,9s,1,2\n", key: "{id}#{time}", values: "a|id|1|2"},
+		meaning{text: "id,a,b,c\nx,130,a,id\n", key: "{id}", values: "130|a|id"},
+		meaning{text: "key,timestamp,f:a,f:b\nx,2027-01-08T09:00:00Z,key,value\n", values: "key|value"},
+	)
+}
+
+// B308 and B310.
+func TestBugOrdinaryFilesAreReadOrTheirFaultIsNamed(t *testing.T) {
+	r := newRig(t)
+	wide, err := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String("id\ta\r\nx\tZoë\r\n")
+	testkit.Check(t, err)
+	r.checkMeanings(
+		meaning{text: "id,a\rx,1\r\ry,\"2\r3\"\r", key: "{id}", values: "1|2\r3"},
+		meaning{text: "key,f:a\rk,x\r", values: "x"},
+		meaning{text: wide, key: "{id}", values: "Zoë"},
+		meaning{text: "Fleet report, January;;\nkey;f:a\nx;1\n", values: "1"},
+		meaning{text: "\x1f\x8b\x08\x00\x00\x00", cause: "gzip"},
+		meaning{text: "id,\"time,a\nx,8s,1\n", key: "{id}", cause: "opens a quote"},
+	)
+	for i, end := range []string{"\r", "\r\n"} {
+		im := &Import{Job: r.job(fmt.Sprint("slow", i), CSV), Timestamp: 1}
+		testkit.Check(t, im.Run(t.Context(), iotest.OneByteReader(strings.NewReader("key,f:a"+end+"x,1"+end+"y,2"+end))))
+		testkit.Equal(t, "the cells", strings.Join(r.cells(im.Table), " "), "x f:a@1=1 y f:a@1=2")
+	}
+}
+
+// B247.
+func TestBugAFieldGoesToOneColumnFromEveryFormat(t *testing.T) {
+	r := newRig(t)
+	texts := map[Format]string{CSV: "id,Speed\na,1\n", JSONLines: `{"id":"b","Speed":2}`}
+	for column, order := range map[string][]Format{"speed": {CSV, JSONLines}, "Speed": {JSONLines, CSV}} {
+		im, _ := r.readings(column, CSV, "{id}")
+		for _, im.Format = range order {
+			testkit.Check(t, r.importFile(im, "in", []byte(texts[im.Format])))
+		}
+		rows, err := r.client.Table(column).Count(t.Context(), tern.All(), tern.Where(tern.Column("f", []byte(column))))
+		if err != nil || rows != 2 {
+			t.Errorf("%v gave %q, %v", order, r.cells(column), err)
+		}
+	}
+}
+
+// B269 and B305.
+func TestBugAnExportHasNoFormulaAndItsSumsComeBack(t *testing.T) {
+	r := newRig(t)
+	from := r.job("from", CSV)
+	const spells12345678 = 3544952156018063160
+	testkit.Check(t, r.client.Table("from").Apply(t.Context(), []byte("=6*7"),
+		tern.Put("f", []byte("@a"), 1, []byte("-1+5")), tern.Put("g", nil, 1, []byte("-1.5")), tern.Add("sum", nil, 1, spells12345678)))
+	testkit.Equal(t, "the export", r.exportText(from, 1), cellHeader+`
+\x3d6*7,f,\x40a,1,\x2d1+5
+\x3d6*7,g,,1,-1.5
+\x3d6*7,sum,,1,\x31\x32\x33\x34\x35\x36\x37\x38
+`)
+	for _, from.Format = range []Format{CSV, JSONLines, Parquet} {
+		im := &Import{Job: r.job(string(from.Format), from.Format), Timestamp: tern.ServerTime, OnBad: func(_, _ int64, why error) { t.Error(why) }}
+		testkit.Check(t, r.importFile(im, "in", []byte(r.exportText(from, 1))))
+		testkit.Equal(t, "the copy", fmt.Sprint(r.cells(im.Table)), fmt.Sprint(r.cells("from")))
+	}
+}

@@ -1,0 +1,176 @@
+package transfer
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+)
+
+var errTotals = errors.New("it looks like a line of totals: delete it or, if it is data, give --all-data")
+
+// shape is what kind of text a CSV field has. Of the first four, each is more like a heading than the one before.
+type shape uint8
+
+const (
+	missing shape = iota
+	number
+	code // Other text with a digit, such as a time or truck-7.
+	word
+	mixed // Of a column.
+)
+
+var (
+	noValue    = regexp.MustCompile(`(?i)^(-*|#?n/?a|nan|null|none|nil|-?inf)$`)
+	totalLabel = regexp.MustCompile(`(?i)^((grand |sub-?)?tot(als?|ale|aal)|sum|summe|gesamt|somme|average|avg|mean):?$|\S total$`)
+)
+
+func isDigit(c byte) bool { return c >= '0' && c <= '9' }
+
+func hasDigitAt(fields [][]byte, at int) bool {
+	return at >= 0 && at < len(fields) && slices.ContainsFunc(fields[at], isDigit)
+}
+
+func shapeOf(field []byte) shape {
+	field = bytes.TrimSpace(field)
+	switch {
+	case slices.ContainsFunc(field, isDigit):
+		if _, _, isNumber := numberIn(field); isNumber {
+			return number
+		}
+		return code
+	case len(field) == 0 || len(field) <= len("null") && noValue.Match(field):
+		return missing
+	}
+	return word
+}
+
+// numberIn reads a number with either decimal mark, and says how many decimals it has.
+func numberIn(field []byte) (n float64, decimals int, ok bool) {
+	field = bytes.TrimSpace(field)
+	if len(field) == 0 || field[0] > '9' || !isDigit(field[len(field)-1]) {
+		return 0, 0, false
+	}
+	if bytes.IndexByte(field, ',') >= 0 {
+		field = []byte(ungrouped.Replace(string(field)))
+	}
+	n, err := strconv.ParseFloat(string(field), 64)
+	_, fraction, _ := bytes.Cut(field, []byte("."))
+	return n, len(fraction), err == nil
+}
+
+// keepFields gives the line in hand its fields, for columns.judge.
+func (e *entries) keepFields(timeAt int) {
+	if !e.allData {
+		e.sheet = append(e.sheet, e.fields...)
+		e.line.fields, e.line.dated = e.sheet[len(e.sheet)-len(e.fields):], hasDigitAt(e.fields, timeAt)
+	}
+}
+
+func (e *entries) mayBeHeader() bool { return !e.allData && !e.line.dated }
+
+// datedSample is how many lines with a time show what the columns have. Totals have no time, so those lines need not be added up.
+const datedSample = 1000
+
+// columns is what the lines of data in a CSV file have had so far. It tells data from totals,
+// and from a second header that has none of the first one's names.
+type columns struct {
+	lines int
+	each  []column
+}
+
+type column struct {
+	shape      shape // Of all its values that are not missing.
+	sum, count float64
+}
+
+// judge must be given the lines in order.
+func (c *columns) judge(l *line) {
+	switch {
+	case l.fields == nil || l.passedOver() || errors.Is(l.why, errOtherHeader):
+	case !l.dated && c.isHeader(l.fields):
+		l.why = errLikeHeader
+	case l.why != nil:
+	case !l.dated && c.isTotals(l.fields):
+		l.why = errTotals
+	case !l.dated || c.lines < datedSample:
+		c.add(l.fields)
+	}
+}
+
+func (c *columns) add(fields [][]byte) {
+	if c.lines++; c.each == nil {
+		c.each = make([]column, len(fields))
+	}
+	for i, f := range fields {
+		col, s := &c.each[i], number
+		if n, _, ok := numberIn(f); ok {
+			col.sum, col.count = col.sum+n, col.count+1
+		} else if s = shapeOf(f); s == missing {
+			continue
+		}
+		if col.shape != missing && col.shape != s {
+			s = mixed
+		}
+		col.shape = s
+	}
+}
+
+// isHeader reports whether a line has only different names, of which two stand where there were always digits, and one where there were only numbers.
+func (c *columns) isHeader(fields [][]byte) bool {
+	changed, ofNumbers := 0, false
+	for i, f := range fields {
+		s := shapeOf(f)
+		if s == number || s == code && i < len(c.each) && c.each[i].shape == code {
+			return false
+		}
+		if i < len(c.each) && c.each[i].shape != missing && s > c.each[i].shape {
+			changed, ofNumbers = changed+1, ofNumbers || c.each[i].shape == number
+		}
+	}
+	if changed < 2 || !ofNumbers {
+		return false
+	}
+	seen := map[string]bool{}
+	for _, f := range fields {
+		if f = bytes.TrimSpace(f); len(f) > 0 && (seen[string(f)] || isDigit(f[0])) {
+			return false
+		}
+		seen[string(f)] = true
+	}
+	return true
+}
+
+// isTotals reports whether a line is a label and numbers, with two of three signs: the label is a word such as Total;
+// it stands where there were always digits; the numbers are their columns' sums. After such a word, one sum or mean is enough.
+func (c *columns) isTotals(fields [][]byte) bool {
+	at := slices.IndexFunc(fields, func(f []byte) bool { return len(f) > 0 })
+	if c.lines == 0 || shapeOf(fields[at]) == number {
+		return false
+	}
+	label := bytes.TrimSpace(fields[at])
+	named, unlike := len(label) > 0 && !isDigit(label[len(label)-1]) && totalLabel.Match(label), shapeOf(label) > c.each[at].shape
+	if !named && !unlike {
+		return false
+	}
+	numbers, sums, means := 0, 0, 0
+	for i, f := range fields {
+		n, decimals, ok := numberIn(f)
+		col := c.each[i]
+		if !ok || col.count == 0 {
+			continue
+		}
+		rounding := math.Pow10(-decimals) / 2
+		if numbers++; n != 0 && math.Abs(n-col.sum) <= rounding {
+			sums++
+		} else if math.Abs(n-col.sum/col.count) <= rounding {
+			means++
+		}
+	}
+	if named {
+		return numbers > 0 && unlike || sums+means > 0
+	}
+	return c.lines > 1 && numbers > 0 && sums == numbers
+}

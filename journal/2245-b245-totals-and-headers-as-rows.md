@@ -1,0 +1,22 @@
+# B245: Totals and second headers became rows
+
+## How it showed
+
+An independent test of the known suspects imported `Total,124,81`, a second header with new names, and the hour `2027010809` as seconds. All were stored.
+
+## Cause
+
+Each line was judged alone, by its words. Ten digits were always seconds.
+
+## Fix
+
+The import keeps what kind of text each column has had, and its sum. A line with no time is a header if it has names where there were digits, and totals by two of three signs. The sums alone would refuse `c,3` after `a,1` and `b,2`, and the label alone a row named `total`. `--all-data` turns both off.
+Digits that spell a date count from 1970 only if that gives a time from 2001 to a year from now.
+
+## Test
+
+`transfer.TestBugTotalsAndHeadersAreToldFromData`. `mapping.TestADateInDigitsIsNotTakenForACountInAnyUnit` asserted the year 2034 for the bare number, and now gives it a unit.
+
+## Cost
+
+The numbers of a file without times are parsed once more. A header over columns of words, and a label with no other sign, still pass for data.
