@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,11 +108,33 @@ func (c *Client) read(ctx context.Context, key string, options ...clientv3.OpOpt
 	}
 }
 
+// confirm fails unless a second request counts as many keys as an answer has. An answer does not repeat its question, and without TLS
+// a request has no checksum. One flipped bit would make a listing short or empty, and what is not listed gets deleted.
+func (c *Client) confirm(ctx context.Context, reply *clientv3.GetResponse, key string, options ...clientv3.OpOption) (err error) {
+	counted := reply
+	if c.tls == nil {
+		counted, err = c.read(ctx, key, append(options, clientv3.WithCountOnly(), clientv3.WithRev(reply.Header.Revision))...)
+	}
+	if err == nil && (reply.More || counted.Count != int64(len(reply.Kvs))) {
+		err = errGarbled(key)
+	}
+	return c.failed(err)
+}
+
+func errGarbled(key string) error {
+	return fmt.Errorf("an answer about %s is to another question: check the network to the masters", key)
+}
+
 // Get implements kv.Store.
 func (c *Client) Get(ctx context.Context, key string) (kv.Entry, error) {
 	reply, err := c.read(ctx, key)
-	if err != nil || len(reply.Kvs) == 0 {
+	switch {
+	case err != nil:
 		return kv.Entry{Key: key}, c.failed(err)
+	case len(reply.Kvs) == 0:
+		return kv.Entry{Key: key}, c.confirm(ctx, reply, key)
+	case string(reply.Kvs[0].Key) != key:
+		return kv.Entry{Key: key}, Failed(errGarbled(key))
 	}
 	return entry(reply.Kvs[0])
 }
@@ -122,8 +145,14 @@ func (c *Client) List(ctx context.Context, prefix string) ([]kv.Entry, kv.Revisi
 	if err != nil {
 		return nil, 0, c.failed(err)
 	}
+	if err := c.confirm(ctx, reply, prefix, clientv3.WithPrefix()); err != nil {
+		return nil, 0, err
+	}
 	entries := make([]kv.Entry, len(reply.Kvs))
 	for i, pair := range reply.Kvs {
+		if key := string(pair.Key); !strings.HasPrefix(key, prefix) || i > 0 && key <= entries[i-1].Key {
+			return nil, 0, Failed(errGarbled(prefix))
+		}
 		if entries[i], err = entry(pair); err != nil {
 			return nil, 0, err
 		}
