@@ -43,7 +43,7 @@ var confined = map[string][]string{
 	"google.golang.org/grpc": {"meta/etcd", "gateway/bigtable", "app/bench"},
 	"github.com/spf13/cobra": {"app/cli", "app/bench"},
 	"os":                     append(strings.Fields("cmd/tern base/atomicfile rpc/certs storage/disk meta/etcd app/progress"), program...),
-	"net/http":               append(strings.Fields("rpc/certs meta/etcd"), program...),
+	"net/http":               append(strings.Fields("rpc/certs storage/s3 meta/etcd"), program...),
 }
 
 func short(path string) string {

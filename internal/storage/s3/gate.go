@@ -7,15 +7,19 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/terntables/tern/internal/base/backoff"
 )
 
 const (
-	// A request may take this long, plus the time that its bytes take at 256 KiB a second.
+	// No request is cut off while its bytes move. One that has stood still for requestTimeout has failed, unless it is large.
 	requestTimeout = 5 * time.Second
-	timeoutPerMiB  = 4 * time.Second
-	// A large request has a long deadline, so a probe finds out sooner if the store hangs.
-	largeBytes         = 1 << 20
+	// A large one may wait in buffers on its way, or keep the store busy. It fails after largeTimeout, or once the store
+	// fails a probe, which is sent every secondOpinionAfter while the request stands still.
+	largeTimeout       = time.Minute
 	secondOpinionAfter = 2 * time.Second
+	// From these sizes on, reads and writes are large.
+	largeReadBytes, largeWriteBytes = 1 << 20, 64 << 10
 	// probeEvery is the least time between two probes of a store that is away.
 	probeEvery = 250 * time.Millisecond
 	// staleAfter is how long a failure is believed if no probe has followed it.
@@ -50,31 +54,54 @@ func (g *gate) refusal() error {
 	}
 	if g.probing.CompareAndSwap(false, true) {
 		go func() {
-			_ = g.send(context.Background(), 0, g.probe) // Its outcome is in g.failure.
+			_ = g.send(context.Background(), small, g.probe) // Its outcome is in g.failure.
 			time.AfterFunc(probeEvery, func() { g.probing.Store(false) })
 		}()
 	}
 	return latest.err
 }
 
-// pass makes a request that moves so many bytes, unless the gate is shut.
-func (g *gate) pass(ctx context.Context, bytes int64, request func(context.Context) error) error {
+// size says how long a request may stand still.
+type size bool
+
+const small, large size = false, true
+
+// pass makes a request, unless the gate is shut.
+func (g *gate) pass(ctx context.Context, s size, request func(context.Context) error) error {
 	if err := g.refusal(); err != nil {
 		return err
 	}
-	return g.send(ctx, bytes, request)
+	return g.send(ctx, s, request)
 }
 
-func (g *gate) send(ctx context.Context, bytes int64, request func(context.Context) error) error {
-	limited, cancel := context.WithTimeout(ctx, requestTimeout+timeoutPerMiB*time.Duration(bytes>>10)>>10)
-	defer cancel()
-	if bytes >= largeBytes {
-		defer time.AfterFunc(secondOpinionAfter, func() {
-			if g.send(limited, 0, g.probe) != nil {
-				cancel()
-			}
-		}).Stop()
+// answered reports whether the outcome of a request shows a store that works.
+func answered(err error) bool {
+	code := minio.ToErrorResponse(err).Code
+	return err == nil || code == minio.NoSuchKey || code == minio.InvalidRange || code == minio.PreconditionFailed
+}
+
+// awaitStall returns once a request has stood still for too long, or ctx has ended.
+func (g *gate) awaitStall(ctx context.Context, s size, p *progress) {
+	timeout := requestTimeout
+	if s == large {
+		timeout = largeTimeout
 	}
+	for pause := time.Duration(0); backoff.Sleep(ctx, pause) == nil && p.silence() < timeout; pause = min(timeout-p.silence(), secondOpinionAfter) {
+		if s == small || p.silence() < secondOpinionAfter/2 {
+			continue
+		}
+		asked := time.Now()
+		if !answered(g.send(context.Background(), small, g.probe)) && p.silence() > time.Since(asked) {
+			return
+		}
+	}
+}
+
+func (g *gate) send(ctx context.Context, s size, request func(context.Context) error) error {
+	ctx, p := watched(ctx)
+	limited, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(secondOpinionAfter, func() { g.awaitStall(limited, s, p); cancel() }).Stop()
 	before := g.successes.Load()
 	err := request(limited)
 	if err != nil && limited.Err() != nil && ctx.Err() == nil {
@@ -83,8 +110,8 @@ func (g *gate) send(ctx context.Context, bytes int64, request func(context.Conte
 	if g.forWrites && minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = errNoRoute
 	}
-	switch code := minio.ToErrorResponse(err).Code; {
-	case err == nil || code == minio.NoSuchKey || code == minio.InvalidRange:
+	switch {
+	case answered(err):
 		g.successes.Add(1)
 		g.failure.Store(nil)
 	case ctx.Err() == nil && g.successes.Load() == before:

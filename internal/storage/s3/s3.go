@@ -1,6 +1,6 @@
-// Package s3 is the one seam to S3-compatible object stores. It gives every request
-// a deadline, has the store check every byte that it is sent, and keeps callers from
-// queueing behind a store that is away.
+// Package s3 is the one seam to S3-compatible object stores. It ends every request that
+// stands still, has the store check every byte that it is sent, believes only the store's
+// own answers, and keeps callers from queueing behind a store that is away.
 //
 // An error is errs.NotFound if the store says that it has no such object or no such
 // bytes of it, and otherwise errs.Unreachable, even for a write that may yet land.
@@ -13,10 +13,11 @@ import (
 	"crypto/md5"
 	"crypto/rand"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"net"
+	"net/http"
 	"net/url"
 	"path"
 	"slices"
@@ -29,6 +30,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/parallel"
 )
 
 const (
@@ -36,10 +38,8 @@ const (
 	attempts = 3
 	// idleConns is as many as a server has reads under way.
 	idleConns = 256
-	// pageNames is the most that S3 lists or deletes at once. A page is given as much
-	// time as pageBytes of an object.
+	// pageNames is the most that S3 lists or deletes at once.
 	pageNames = 1000
-	pageBytes = 4 << 20
 	// probeName is written to learn whether the store takes writes. It stays.
 	probeName = "probe"
 )
@@ -66,8 +66,9 @@ func Open(rawURL string) (*Bucket, error) {
 	}
 	host, within := u.Host, u.Path
 	keys := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	iam := new(credentials.IAM)
 	if u.Scheme == "s3" {
-		host, within, keys = "s3.amazonaws.com", u.Host+u.Path, append(keys, &credentials.IAM{})
+		host, within, keys = "s3.amazonaws.com", u.Host+u.Path, append(keys, iam)
 	}
 	b := &Bucket{url: rawURL}
 	b.name, b.prefix, _ = strings.Cut(path.Clean("/" + within)[1:]+"/", "/")
@@ -76,9 +77,12 @@ func Open(rawURL string) (*Bucket, error) {
 	}
 	transport, err := minio.DefaultTransport(u.Scheme != "http")
 	if err == nil {
-		transport.MaxIdleConnsPerHost = idleConns
+		transport.MaxIdleConnsPerHost, transport.ResponseHeaderTimeout = idleConns, 0
+		transport.DialContext = (&net.Dialer{Timeout: largeTimeout, Control: limitUnsent}).DialContext
+		iam.Client = &http.Client{Transport: transport, Timeout: largeTimeout} // It does not speak to the store.
 		b.core, err = minio.NewCore(host, &minio.Options{
-			Creds: credentials.NewChainCredentials(keys), Secure: u.Scheme != "http", Transport: transport, MaxRetries: attempts,
+			Creds: credentials.NewChainCredentials(keys), Secure: u.Scheme != "http", MaxRetries: attempts,
+			Transport: checkedAnswers{notingProgress{transport}, b.name},
 		})
 	}
 	if err != nil {
@@ -101,24 +105,44 @@ func (b *Bucket) Try(ctx context.Context) error {
 	if _, err := b.Get(ctx, name, 0, 1); err != nil && !errs.Is(err, errs.NotFound) { // Another may be trying too.
 		return err
 	}
-	if _, err := b.page(ctx, ""); err != nil {
-		return err
-	}
 	if _, err := b.Unfinished(ctx); err != nil {
 		return err
 	}
 	inParts := name + "-" + rand.Text() // Masters that try at once must not end each other's uploads.
-	if err := b.tryParts(ctx, inParts); err != nil {
-		_ = b.Delete(ctx, []string{name, inParts})
-		return fmt.Errorf("large files need uploads in parts: %w", err)
+	made := []string{name, inParts}
+	for _, last := range "52706314" { // Neither the order of their making nor a random one is likely to be that of their names.
+		made = append(made, inParts+"-listed/"+string(last))
+	}
+	err := b.tryListing(ctx, inParts+"-listed/", made[2:])
+	if err == nil {
+		if err = b.tryParts(ctx, inParts); err != nil {
+			err = fmt.Errorf("large files need uploads in parts: %w", err)
+		}
+	}
+	if err != nil {
+		b.reads.failure.Store(nil) // Or the delete would not be sent.
+		_ = b.Delete(ctx, made)
+		return err
 	}
 	// A store that keeps folders may fail to remove one that another master is writing in.
 	const deletes = 6
 	for i := 1; ; i++ {
-		if err := b.Delete(ctx, []string{name, inParts}); err == nil || i == deletes || backoff.Sleep(ctx, probeEvery) != nil {
+		if err := b.Delete(ctx, made); err == nil || i == deletes || backoff.Sleep(ctx, probeEvery) != nil {
 			return err
 		}
 	}
+}
+
+// tryListing sees that new objects are listed at once, and in order.
+func (b *Bucket) tryListing(ctx context.Context, prefix string, names []string) error {
+	if err := parallel.Try(ctx, len(names), names, func(ctx context.Context, name string) error { return b.Put(ctx, name, []byte{'\n'}) }); err != nil {
+		return err
+	}
+	listed, err := b.Page(ctx, prefix, "", pageNames)
+	if err == nil && len(listed) != len(names) {
+		err = b.explain("listing", prefix, fmt.Errorf("the store lists %d of the %d objects that it has just taken", len(listed), len(names)))
+	}
+	return err
 }
 
 // Refusal returns why writes are being refused without being sent, or nil.
@@ -140,7 +164,7 @@ func (b *Bucket) explain(doing, name string, err error) error {
 
 // Get returns n bytes of an object, or fewer if it ends first.
 func (b *Bucket) Get(ctx context.Context, name string, off int64, n int) (data []byte, err error) {
-	err = b.reads.pass(ctx, int64(n), func(ctx context.Context) error { data, err = b.get(ctx, name, off, n); return err })
+	err = b.reads.pass(ctx, n >= largeReadBytes, func(ctx context.Context) error { data, err = b.get(ctx, name, off, n); return err })
 	return data, b.explain("reading", name, err)
 }
 
@@ -154,9 +178,6 @@ func (b *Bucket) get(ctx context.Context, name string, off int64, n int) ([]byte
 		return nil, err
 	}
 	defer func() { _ = body.Close() }()
-	if info.Size < 0 || info.Size > int64(n) {
-		return nil, errors.New("the store does not answer with the range that it was asked for")
-	}
 	data := make([]byte, info.Size)
 	_, err = io.ReadFull(body, data)
 	return data, err
@@ -164,15 +185,12 @@ func (b *Bucket) get(ctx context.Context, name string, off int64, n int) ([]byte
 
 // Put stores a whole object, which appears at once or not at all.
 func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
-	return b.explain("writing", name, b.writes.pass(ctx, int64(len(data)), func(ctx context.Context) error { return b.put(ctx, name, data) }))
+	return b.explain("writing", name, b.writes.pass(ctx, len(data) >= largeWriteBytes, func(ctx context.Context) error { return b.put(ctx, name, data) }))
 }
 
 func (b *Bucket) put(ctx context.Context, name string, data []byte) error {
-	stored, err := b.core.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(data), "",
+	_, err := b.core.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(data), "",
 		minio.PutObjectOptions{DisableContentSha256: true})
-	if err == nil && name == probeName && stored.ETag == "" { // Or a proxy's page would open the gate. Uploads are read back.
-		return errors.New("the answer has no ETag, and so is not the store's: check what is in front of it")
-	}
 	return err
 }
 
@@ -192,7 +210,7 @@ type Object struct {
 func (b *Bucket) List(ctx context.Context, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		for {
-			page, err := b.page(ctx, after)
+			page, err := b.Page(ctx, "", after, pageNames)
 			if err != nil {
 				yield(Object{}, err)
 				return
@@ -209,18 +227,6 @@ func (b *Bucket) List(ctx context.Context, after string) iter.Seq2[Object, error
 	}
 }
 
-func (b *Bucket) page(ctx context.Context, after string) (page []Object, err error) {
-	err = b.reads.pass(ctx, pageBytes, func(ctx context.Context) error {
-		for o := range b.core.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix, StartAfter: b.prefix + after, Recursive: true}) {
-			if page = append(page, Object{strings.TrimPrefix(o.Key, b.prefix), o.Size}); o.Err != nil || len(page) == pageNames {
-				return o.Err
-			}
-		}
-		return ctx.Err()
-	})
-	return page, b.explain("listing", "", err)
-}
-
 // Delete removes objects. One that is missing is no error. It goes through the gate
 // for reads, since deleting is the cure for a store that is too full to take writes.
 func (b *Bucket) Delete(ctx context.Context, names []string) error {
@@ -229,7 +235,7 @@ func (b *Bucket) Delete(ctx context.Context, names []string) error {
 		for _, name := range batch {
 			objects = append(objects, minio.ObjectInfo{Key: b.prefix + name})
 		}
-		err := b.reads.pass(ctx, pageBytes, func(ctx context.Context) error {
+		err := b.reads.pass(ctx, large, func(ctx context.Context) error {
 			results, err := b.core.RemoveObjectsWithIter(ctx, b.name, slices.Values(objects), minio.RemoveObjectsOptions{})
 			if err != nil {
 				return err

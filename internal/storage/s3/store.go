@@ -51,14 +51,20 @@ func OpenStore(ctx context.Context, url string) (Store, error) {
 func (b *Bucket) Create(ctx context.Context, name string) Writer { return b.Upload(ctx, name) }
 
 // Page returns, in order, the first objects in a folder whose names come after a string. It returns fewer than limit only at the end.
-// The folder is empty or ends with a slash, and the names are relative to it.
+// The folder is any prefix, and the names are without it.
 func (b *Bucket) Page(ctx context.Context, folder, after string, limit int) (page []Object, err error) {
 	prefix := b.prefix + folder
 	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: prefix + after, Recursive: true, MaxKeys: limit}
-	err = b.reads.pass(ctx, pageBytes, func(ctx context.Context) error {
+	err = b.reads.pass(ctx, large, func(ctx context.Context) error {
 		for o := range b.core.ListObjectsIter(ctx, b.name, options) {
-			if page = append(page, Object{strings.TrimPrefix(o.Key, prefix), o.Size}); o.Err != nil || len(page) == limit {
+			name := strings.TrimPrefix(o.Key, prefix)
+			if o.Err != nil {
 				return o.Err
+			} else if len(page) > 0 && name <= page[len(page)-1].Name { // The store may have made several answers of it.
+				return errDisorder
+			}
+			if page = append(page, Object{name, o.Size}); len(page) == limit {
+				return nil
 			}
 		}
 		return ctx.Err()

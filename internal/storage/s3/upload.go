@@ -68,7 +68,7 @@ func (u *Upload) Write(p []byte) (int, error) {
 
 func (u *Upload) send(part []byte) error {
 	b := u.bucket
-	return b.writes.pass(u.ctx, int64(len(part)), func(ctx context.Context) (err error) {
+	return b.writes.pass(u.ctx, len(part) >= largeWriteBytes, func(ctx context.Context) (err error) {
 		if u.id == "" {
 			if u.id, err = b.core.NewMultipartUpload(ctx, b.name, b.prefix+u.name, minio.PutObjectOptions{}); err != nil {
 				return err
@@ -93,7 +93,7 @@ func (u *Upload) Finish() error {
 // ReadBack fails as a write does, unless an object that has just been stored has that size, and ends as last does.
 func (b *Bucket) ReadBack(ctx context.Context, name string, size int64, last []byte) error {
 	end := last[max(len(last)-shownBytes, 0):]
-	return b.explain("writing", name, b.writes.pass(ctx, 0, func(ctx context.Context) error {
+	return b.explain("writing", name, b.writes.pass(ctx, small, func(ctx context.Context) error {
 		shown, err := b.get(ctx, name, size-int64(len(end)), len(end)+1)
 		if err == nil && !bytes.Equal(shown, end) {
 			err = errors.New("it has other bytes")
@@ -115,8 +115,8 @@ func (u *Upload) complete() error {
 		err = u.send(u.filling)
 	}
 	if err == nil {
-		// Some stores copy all the parts now, though far faster than they were sent.
-		err = b.writes.pass(u.ctx, u.bytes/8, func(ctx context.Context) error {
+		// Some stores copy all the parts now.
+		err = b.writes.pass(u.ctx, large, func(ctx context.Context) error {
 			_, err := b.core.CompleteMultipartUpload(ctx, b.name, b.prefix+u.name, u.id, u.parts, minio.PutObjectOptions{})
 			return err
 		})
@@ -148,7 +148,7 @@ func (b *Bucket) tryParts(ctx context.Context, name string) error {
 func (b *Bucket) Unfinished(ctx context.Context) (map[string]string, error) {
 	names := map[string]string{}
 	for page := (minio.ListMultipartUploadsResult{IsTruncated: true}); page.IsTruncated; {
-		err := b.reads.pass(ctx, pageBytes, func(ctx context.Context) (err error) {
+		err := b.reads.pass(ctx, large, func(ctx context.Context) (err error) {
 			page, err = b.core.ListMultipartUploads(ctx, b.name, b.prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", pageNames)
 			return err
 		})
@@ -164,7 +164,7 @@ func (b *Bucket) Unfinished(ctx context.Context) (map[string]string, error) {
 
 // Abort deletes the parts of an upload, unless it has ended.
 func (b *Bucket) Abort(ctx context.Context, name, id string) error {
-	return b.explain("giving up", name, b.reads.pass(ctx, pageBytes, func(ctx context.Context) error {
+	return b.explain("giving up", name, b.reads.pass(ctx, large, func(ctx context.Context) error {
 		if err := b.core.AbortMultipartUpload(ctx, b.name, b.prefix+name, id); minio.ToErrorResponse(err).Code != minio.NoSuchUpload {
 			return err
 		}

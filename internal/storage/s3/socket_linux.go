@@ -1,0 +1,16 @@
+package s3
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// limitUnsent keeps the kernel from taking megabytes of an upload at once, which would then seem to stand still.
+// Bytes that are on their way do not count, so it does not limit a fast link.
+func limitUnsent(_, _ string, socket syscall.RawConn) error {
+	const maxUnsentBytes = 128 << 10
+	return socket.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
+}
