@@ -57,6 +57,7 @@ func (c *Client) ReleaseOffsite(ctx context.Context) error {
 }
 
 // UnpinOffsite deletes one of the pins in an [OffsiteStatus]. If the cluster that made it still runs, that may lose data.
+// It is refused while a point in the copy of that cluster needs the pin.
 func (c *Client) UnpinOffsite(ctx context.Context, pin string) error {
 	return classifiedWrite(c.inner.DeletePin(ctx, pin))
 }

@@ -620,3 +620,11 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2308](2308-b308-ordinary-files-refused.md) B308: Files with bare returns, in UTF-16 or with some titles were refused
 - [2309](2309-b309-day-of-a-clock-change.md) B309: A date on which the clocks change at midnight was refused
 - [2310](2310-b310-import-wrong-causes.md) B310: An import's messages named the wrong cause
+- [2204](2204-b204-points-needed-a-left-folder.md) B204: confirmed points needed a folder that the manual let one delete
+- [2205](2205-b205-a-left-copy-lost-its-pin.md) B205: the cluster deleted a pin that a left copy needed
+- [2206](2206-b206-release-forgot-a-left-copy.md) B206: `offsite release` freed a folder that a left copy needed
+- [2207](2207-b207-a-point-with-a-lost-file.md) B207: a point was confirmed though a file was missing or damaged
+- [2208](2208-b208-a-page-passed-for-a-listing.md) B208: a proxy's page was taken for an empty listing
+- [2209](2209-b209-a-listing-out-of-order.md) B209: a bucket that lists out of order restored an older point
+- [2289](2289-b289-requests-cut-off-at-two-seconds.md) B289: requests to a bucket were cancelled at 2 s
+- [2290](2290-b290-a-narrow-link.md) B290: over a narrow link, a copy or a restore never ended

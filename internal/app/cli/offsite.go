@@ -39,7 +39,8 @@ If the site is lost, 'tern init --from' founds a cluster that serves the newest 
 			Use:   "unpin PIN",
 			Short: "Delete the pin of a cluster that was founded from this copy, and is gone",
 			Long: `Delete a pin that 'tern offsite status' lists, so that its point can be collected.
-If the cluster that made it still runs, that loses whatever it has yet to fetch.`,
+If the cluster that made it still runs, that loses whatever it has yet to fetch.
+It is refused while a point in the copy of that cluster needs the pin.`,
 			Example: "  tern offsite unpin pins/4DJQ7ZP2LRM6XWCVTN3BHKA5YE-K2M7QX4A",
 		}, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
 			return out.done(c.UnpinOffsite(ctx, args[0]), "Deleted %s.", args[0])
@@ -131,6 +132,9 @@ func showOffsite(ctx context.Context, c *tern.Client, out *output, _ []string) e
 			default:
 				out.printf("          keep that copy until 'tern offsite release' succeeds\n")
 			}
+		}
+		for _, url := range s.Needs {
+			out.printf("Needs     %s: keep that folder\n", url)
 		}
 		if s.UnfetchedBytes > 0 {
 			out.printf("To fetch  %s\n", size(s.UnfetchedBytes))

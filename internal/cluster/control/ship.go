@@ -19,6 +19,9 @@ type ShipRequest struct {
 	Settings   wire.OffsiteSettings
 	Round      uint64           // Random.
 	Heard      []offsite.Object // The server's parts of this round that the caller has.
+	Barred     []ids.Volume     // The sources that no part may name. A tablet that has files there is shipped once it has fetched them.
+	// Audit, unless it is zero, rises by one whenever the servers are to see that the bucket still has all that they have sent.
+	Audit uint64
 }
 
 // ShipReply has the other parts. Each has every write to its keys that was acknowledged before the round's first call.
@@ -32,4 +35,6 @@ type ShippedPart struct {
 	Object  offsite.Object
 	Spans   []offsite.Span
 	Sources []ids.Volume // The off-site volumes that its rows name.
+	// AuditsBehind is by how much the last audit that had ended before the part was made is below the round's.
+	AuditsBehind uint64
 }

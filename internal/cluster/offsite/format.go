@@ -8,7 +8,7 @@
 //	rows/     catalog rows
 //	logs/     compressed log records
 //	files/    sorted files
-//	pins/     copies of points that restored tables still need
+//	pins/     copies of points that restored tables, or the points of other copies, still need
 //	garbage/  lists of the objects that only earlier points need
 //
 // No name is written twice with different bytes.
@@ -18,6 +18,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -91,6 +92,7 @@ type Point struct {
 	FirstTime clock.Record // That when the round began.
 	Parts     []Object
 	Sources   []Source
+	ClaimedBy string `cbor:",omitempty"` // Only in a claim: see Folder.Claim.
 }
 
 // Source says where the files are that a point's rows name by an off-site volume.
@@ -160,6 +162,29 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// Fingerprint is what the writer of an object remembers of its bytes.
+type Fingerprint struct {
+	Bytes int64
+	Sum   uint32
+}
+
+// FingerprintOf takes a whole object.
+func FingerprintOf(object []byte) Fingerprint {
+	return Fingerprint{int64(len(object)), checksum(object)}
+}
+
+// Check reads an object through, and fails with errs.Corrupt if it has other bytes.
+func (f Fingerprint) Check(object io.ReaderAt) error {
+	sum := crc32.New(castagnoli)
+	if _, err := io.CopyBuffer(sum, io.NewSectionReader(object, 0, f.Bytes), make([]byte, min(f.Bytes, firstReadBytes))); err != nil {
+		return err
+	}
+	if sum.Sum32() != f.Sum {
+		return errs.New(errs.Corrupt, "its checksum is wrong")
+	}
+	return nil
+}
 
 // These are safe for concurrent use. Their options are constant, so making them cannot fail.
 var (

@@ -2,7 +2,6 @@ package offsite
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"iter"
 	"math"
@@ -18,7 +17,8 @@ import (
 
 const (
 	pointsFolder = "points/"
-	pinsFolder   = "pins/"
+	// firstPoints are listed at once, though most callers want one. Fewer would not show a listing that is out of order.
+	firstPoints = 16
 	// pointFormat begins with the complement of the number, so that the newest point is listed first.
 	pointFormat = "%016x-%d-%d-%x"
 )
@@ -38,7 +38,7 @@ func (n PointName) String() string {
 // Points yields the points, newest first.
 func (f Folder) Points(ctx context.Context) iter.Seq2[PointName, error] {
 	return func(yield func(PointName, error) bool) {
-		for name, err := range f.names(ctx, pointsFolder, 1) {
+		for name, err := range f.names(ctx, pointsFolder, firstPoints) {
 			var n PointName
 			_, _ = fmt.Sscanf(name, pointFormat, &n.Number, &n.Ended, &n.Run, &n.Token) // The comparison below finds every failure.
 			n.Number = ^n.Number
@@ -66,38 +66,6 @@ func (f Folder) Newest(ctx context.Context, before int64) (PointName, error) {
 
 // Timestamp shows a time that is in microseconds.
 func Timestamp(micros int64) string { return time.UnixMicro(micros).UTC().Format(time.RFC3339Nano) }
-
-// NewPin returns a name for a pin of a cluster.
-func NewPin(cluster string) string { return pinsFolder + cluster + "-" + rand.Text()[:8] }
-
-// Pins lists the pins.
-func (f Folder) Pins(ctx context.Context) (pins []string, _ error) {
-	for name, err := range f.names(ctx, pinsFolder, pageNames) {
-		if err != nil {
-			return nil, err
-		}
-		pins = append(pins, pinsFolder+name)
-	}
-	return pins, nil
-}
-
-// Pin keeps all that a point needs until the pin is deleted. The original is that point, or another pin of it.
-//
-// A collector deletes points, then lists the pins, and then deletes what neither needs. Pin writes,
-// and then sees that the original is still there. So one of the two sees the other, whatever pauses.
-func (f Folder) Pin(ctx context.Context, original, pin string) error {
-	object, err := f.read(ctx, original)
-	if err != nil {
-		return err
-	}
-	if _, err := Decode[Point](object); err != nil {
-		return f.blame(original, err)
-	}
-	if err := f.Write(ctx, pin, object); err != nil {
-		return err
-	}
-	return f.Require(ctx, original)
-}
 
 // Choice is the point that a cluster is to be founded from.
 type Choice struct {

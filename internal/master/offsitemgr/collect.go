@@ -90,7 +90,7 @@ func (m *Manager) collect(ctx context.Context, record registry.Offsite) error {
 	return released
 }
 
-// findGarbage is steps 1 to 4. It also finds the objects that the folder has lost.
+// findGarbage is steps 1 to 4.
 func (m *Manager) findGarbage(ctx context.Context, record registry.Offsite, folder offsite.Folder) (map[offsite.Object]bool, error) {
 	unfinished, err := folder.Unfinished(ctx)
 	if err != nil {
@@ -117,15 +117,7 @@ func (m *Manager) findGarbage(ctx context.Context, record registry.Offsite, fold
 		return nil, errRestarted
 	}
 
-	unlisted := map[offsite.Object]bool{} // They are new, or lost.
-	err = mark(ctx, folder, point.name.String(), func(o offsite.Object) {
-		if named[o] = true; !listed[o] {
-			unlisted[o] = true
-		}
-	})
-	if err == nil {
-		err = parallel.Try(ctx, offsite.CallsAtOnce, names(slices.Collect(maps.Keys(unlisted))), folder.Require)
-	}
+	err = mark(ctx, folder, point.name.String(), func(o offsite.Object) { named[o] = true })
 	if errs.Is(err, errs.Corrupt) {
 		err = m.startAfresh(ctx, record, err)
 	}
@@ -162,7 +154,7 @@ func (m *Manager) sweep(ctx context.Context, folder offsite.Folder, s wire.Offsi
 	if earlier, err = pointsBefore(ctx, folder, list.Point); err != nil {
 		return err
 	}
-	pins, err := folder.Pins(ctx)
+	pins, err := m.allPins(ctx, folder)
 	if err != nil {
 		return err
 	}
@@ -173,6 +165,24 @@ func (m *Manager) sweep(ctx context.Context, folder offsite.Folder, s wire.Offsi
 	}
 	doomed = slices.DeleteFunc(doomed, func(o offsite.Object) bool { return !garbage[o] })
 	return folder.Delete(ctx, names(doomed))
+}
+
+// allPins lists the pins, and fails if the listing lacks one that the cluster has made and not released.
+func (m *Manager) allPins(ctx context.Context, folder offsite.Folder) ([]string, error) {
+	sources, err := m.Registry.Sources(ctx)
+	if err != nil {
+		return nil, err
+	}
+	pins, err := folder.Pins(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range sources {
+		if s.URL == folder.URL && s.Pinned && !s.Released && !slices.Contains(pins, s.Pin) {
+			return nil, errs.New(errs.Corrupt, "nothing is deleted while %s does not list %s, which a restored table or its backup needs", folder.URL, s.Pin)
+		}
+	}
+	return pins, nil
 }
 
 // pointsBefore returns those with lower numbers, oldest first.

@@ -60,13 +60,21 @@ func (m *Manager) openImport(ctx context.Context, source registry.Source) (_ *im
 		return nil, err
 	}
 	for _, its := range in.point.Sources {
+		if here, err := in.folder.Has(ctx, its.Pin); err != nil {
+			return nil, err
+		} else if here { // The folder may have had another URL then.
+			its.URL = source.URL
+		}
 		own := registry.Source{URL: its.URL, Original: its.Pin, Pin: offsite.NewPin(cluster), Parent: source.Volume, Was: its.Volume}
 		if i := slices.IndexFunc(known, func(s registry.Source) bool { return s.Parent == own.Parent && s.Was == own.Was }); i >= 0 {
 			own = known[i]
 		} else if own, err = m.AsLeader.AddSource(ctx, own); err != nil {
 			return nil, err
 		}
-		if _, err := m.pin(ctx, own); err != nil {
+		// The files may have outlived their pin, and most tables need none of them. A read of one that has gone fails with its keys.
+		if _, err := m.pin(ctx, own); errs.Is(err, errs.Corrupt) {
+			m.Log.Warn("the point names files of another copy that nothing keeps any more", "event", "admin", "error", err)
+		} else if err != nil {
 			return nil, err
 		}
 		in.volumes[its.Volume] = own.Volume

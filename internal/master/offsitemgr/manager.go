@@ -67,6 +67,7 @@ type Manager struct {
 	record         registry.Offsite
 	newest         takenPoint // The latest of this term.
 	outcome        outcome    // Of the latest round, or of this one so far.
+	audit          uint64     // The latest control.ShipRequest.Audit that has been asked for.
 	pins           []string   // Other clusters'.
 	restoreFailure error
 	restoring      bool
@@ -190,6 +191,9 @@ func (m *Manager) StartCopy(ctx context.Context, request *wire.StartOffsiteReque
 	}
 	newest, err := folder.Newest(ctx, math.MaxInt64)
 	if err != nil && !errs.Is(err, errs.NotFound) {
+		return nil, err
+	}
+	if err := m.claimBeforeLeaving(ctx, folder.URL); err != nil {
 		return nil, err
 	}
 	m.startLoops()

@@ -18,11 +18,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-var errNeeded = errors.New("the copy is still needed")
-
-func ofFounding(s registry.Source) bool {
-	return s.Volume == ids.FirstOffsite || s.Parent == ids.FirstOffsite
-}
+func needed(why string) error { return errs.New(errs.Precondition, "%w: %s", offsite.ErrNeeded, why) }
 
 // ReleaseSources answers wire.ReleaseSources. That takes a person, since a clone of this cluster would share its pins.
 func (m *Manager) ReleaseSources(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
@@ -33,7 +29,7 @@ func (m *Manager) ReleaseSources(ctx context.Context, _ *rpc.None) (*rpc.None, e
 	case err != nil:
 		return nil, err
 	case !source.Origin.Serving:
-		return nil, errs.New(errs.Precondition, "%w: the restore has not ended", errNeeded)
+		return nil, needed("the restore has not ended")
 	}
 	if held, err := m.Registry.DeletesHeld(ctx); err != nil {
 		return nil, err
@@ -43,18 +39,23 @@ func (m *Manager) ReleaseSources(ctx context.Context, _ *rpc.None) (*rpc.None, e
 	if err := m.requireHome(ctx); err != nil {
 		return nil, err
 	}
-	return nil, m.release(ctx, ofFounding)
+	all, err := m.Registry.Sources(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A table that was restored from one of this cluster's points may have a pin there too.
+	return nil, m.release(ctx, func(s registry.Source) bool { return foundedFrom(all, s.URL) })
 }
 
 // releaseOwnSources deletes the pins that RestoreTable has made, once they are not needed.
 func (m *Manager) releaseOwnSources(ctx context.Context) error {
-	if err := m.release(ctx, func(s registry.Source) bool { return !ofFounding(s) }); !errors.Is(err, errNeeded) {
+	if err := m.release(ctx, func(s registry.Source) bool { return !ofFounding(s) }); !errors.Is(err, offsite.ErrNeeded) {
 		return err
 	}
 	return nil
 }
 
-// release deletes the pins of the chosen sources that no row and no point needs. It fails with errNeeded if some are left.
+// release deletes the pins of the chosen sources that no row and no point needs. It fails with offsite.ErrNeeded if some are left.
 func (m *Manager) release(ctx context.Context, chosen func(registry.Source) bool) error {
 	// No import is under way while they are listed, so only the rows that exist by then can name them.
 	if err := m.importing.Acquire(ctx, 1); err != nil {
@@ -72,28 +73,41 @@ func (m *Manager) release(ctx context.Context, chosen func(registry.Source) bool
 	}
 	var left error
 	for _, source := range slices.Backward(sources) {
-		if why := needs[source.Volume]; why != "" {
-			left = errs.New(errs.Precondition, "%w: %s", errNeeded, why)
-			needs[source.Parent] = why // Its Released speaks for them all.
-			continue
-		}
-		folder, err := offsite.Open(m.Files, source.URL)
+		err := needs[source.Volume]
 		if err == nil {
-			err = folder.Delete(ctx, []string{source.Pin})
+			err = m.unpin(ctx, source)
 		}
 		if err == nil {
 			err = m.AsLeader.ChangeSource(ctx, source.Volume, func(s *registry.Source) { s.Released, s.Tables = true, nil })
 		}
 		if err != nil {
-			return err
+			left, needs[source.Parent] = err, err // The parent's Released speaks for them all.
+			continue
 		}
 		m.Log.Info("released a point of an off-site copy", "event", "admin", "url", source.URL, "pin", source.Pin)
 	}
 	return left
 }
 
-// sourceNeeds says what needs each source that is needed.
-func (m *Manager) sourceNeeds(ctx context.Context) (map[ids.Volume]string, error) {
+// unpin deletes the pin of a source that no row and no later point will name, unless an earlier point does.
+func (m *Manager) unpin(ctx context.Context, source registry.Source) error {
+	defer lead.Busy(ctx)()
+	record := m.lastRecord()
+	if source.Parent == 0 && source.Origin == nil && source.URL != record.URL {
+		return nil // It is in a folder that the cluster has left. Nothing is collected there, and its points may name the pin.
+	}
+	folder, err := offsite.Open(m.Files, source.URL)
+	if err != nil {
+		return err
+	}
+	if record.URL == "" {
+		return folder.Unpin(ctx, m.Files, source.Pin)
+	}
+	return folder.Unpin(ctx, m.Files, source.Pin, record.URL)
+}
+
+// sourceNeeds says why sources are needed, by the cluster's own records. No later point will name another.
+func (m *Manager) sourceNeeds(ctx context.Context) (map[ids.Volume]error, error) {
 	needs, err := m.rowsNeeds(ctx)
 	if err != nil {
 		return nil, err
@@ -118,7 +132,7 @@ func (m *Manager) sourceNeeds(ctx context.Context) (map[ids.Volume]string, error
 	}
 	for volume, last := range m.lastRecord().LastUse {
 		if len(points) > 0 && points[0].Number <= last {
-			needs[volume] = cmp.Or(needs[volume], "points of this cluster's own copy name its files, until they are older than the history")
+			needs[volume] = cmp.Or(needs[volume], needed("points of this cluster's own copy name its files, until they are older than the history"))
 		}
 	}
 	pins, err := folder.Pins(ctx) // After the points, as in a sweep.
@@ -128,15 +142,15 @@ func (m *Manager) sourceNeeds(ctx context.Context) (map[ids.Volume]string, error
 			return nil, err
 		}
 		for _, source := range point.Sources {
-			needs[source.Volume] = cmp.Or(needs[source.Volume], pin+" in this cluster's own copy names its files")
+			needs[source.Volume] = cmp.Or(needs[source.Volume], needed(pin+" in this cluster's own copy names its files"))
 		}
 	}
 	return needs, err
 }
 
-func (m *Manager) rowsNeeds(ctx context.Context) (map[ids.Volume]string, error) {
+func (m *Manager) rowsNeeds(ctx context.Context) (map[ids.Volume]error, error) {
 	defer lead.Busy(ctx)()
-	needs := map[ids.Volume]string{}
+	needs := map[ids.Volume]error{}
 	// A restore that has failed may have a write under way that makes its table Ready.
 	sources, err := m.Registry.Sources(ctx)
 	if err != nil {
@@ -149,17 +163,17 @@ func (m *Manager) rowsNeeds(ctx context.Context) (map[ids.Volume]string, error) 
 	for _, source := range sources {
 		for _, id := range source.Tables {
 			if slices.ContainsFunc(creating, func(t schema.Table) bool { return t.ID == id }) {
-				return nil, errs.New(errs.Precondition, "%w: a table is being restored", errNeeded)
+				return nil, needed("a table is being restored")
 			}
 		}
 	}
 	return needs, m.Collector.Needed(ctx, func(f ids.File) {
 		if f.Volume.Offsite() {
-			needs[f.Volume] = "a table has yet to fetch its files, or a backup that was taken before then names them"
+			needs[f.Volume] = needed("a table has yet to fetch its files, or a backup that was taken before then names them")
 		}
 	}, func(log ids.Incarnation) {
 		if volume, _ := log.ImportedFrom(); log.Imported() {
-			needs[volume] = "a table has yet to replay its logs"
+			needs[volume] = needed("a table has yet to replay its logs")
 		}
 	})
 }
@@ -171,7 +185,10 @@ func (m *Manager) foreignPins(ctx context.Context, folder offsite.Folder) ([]str
 		return nil, err
 	}
 	sources, err := m.Registry.Sources(ctx) // After the pins, since a source is recorded before it is pinned.
-	return slices.DeleteFunc(pins, func(pin string) bool {
+	for i, name := range pins {
+		pins[i] = offsite.PinOf(name)
+	}
+	return slices.DeleteFunc(slices.Compact(pins), func(pin string) bool {
 		return slices.ContainsFunc(sources, func(s registry.Source) bool { return s.Pin == pin && !s.Released })
 	}), err
 }
@@ -190,7 +207,10 @@ func (m *Manager) DeletePin(ctx context.Context, request *wire.PinName) (*rpc.No
 	if i < 0 {
 		return nil, errs.New(errs.NotFound, "no other cluster has a pin %.128q in this copy: tern offsite status lists them", request.Name)
 	}
-	if err := folder.Delete(ctx, pins[i:i+1]); err != nil {
+	defer lead.Busy(ctx)()
+	if err := folder.Unpin(ctx, m.Files, pins[i]); errs.Is(err, errs.Precondition) {
+		return nil, err
+	} else if err != nil {
 		return nil, lead.Halfway(err)
 	}
 	m.locked(func() { m.pins = slices.Delete(pins, i, i+1) })

@@ -110,23 +110,31 @@ func (m *Manager) importCluster(ctx context.Context, source registry.Source) err
 	return m.AsLeader.ChangeSource(ctx, source.Volume, func(s *registry.Source) { s.Origin.Imported = true })
 }
 
-// configure takes the settings from the point, and the tokens from the copy's newest, so that none comes back that was revoked.
-// It falls back on the next if that is damaged.
-func (in *importer) configure(ctx context.Context) error {
-	tokens := in.point.Tokens
+// newestTokens returns those of the copy's newest point, so that none comes back that was revoked. It falls back on the next if that is damaged.
+func (in *importer) newestTokens(ctx context.Context) ([]registry.Token, error) {
 	for name, err := range in.folder.Points(ctx) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if name.String() == in.source.Original {
+			return in.point.Tokens, nil
+		} else if name.String() > in.source.Original { // It is older.
 			break
 		}
 		if newer, err := in.folder.Point(ctx, name.String()); err == nil {
-			tokens = newer.Tokens
-			break
+			return newer.Tokens, nil
 		} else if !errs.Is(err, errs.Corrupt) {
-			return err
+			return nil, err
 		}
+	}
+	return nil, errs.New(errs.Unreachable, "%s lists neither %s nor a later point, so the present tokens are not known", in.folder.URL, in.source.Original)
+}
+
+// configure gives the cluster the point's settings, and the newest tokens.
+func (in *importer) configure(ctx context.Context) error {
+	tokens, err := in.newestTokens(ctx)
+	if err != nil {
+		return err
 	}
 	for _, token := range tokens {
 		if err := in.AsLeader.AddToken(ctx, token); err != nil && !errs.Is(err, errs.Exists) {

@@ -48,6 +48,8 @@ type takenPoint struct {
 	generation uint64
 	began      time.Time
 	beganWall  int64 // By this machine's clock.
+	// audit is the round's, and auditsBehind the most of its parts': see control.ShippedPart.
+	audit, auditsBehind uint64
 }
 
 // outcome is how a round went.
@@ -104,11 +106,18 @@ func (m *Manager) TakePoint(ctx context.Context, _ *rpc.None) (*wire.OffsitePoin
 	return &point.OffsitePoint, err
 }
 
-// freshPoint returns a point that began after the call.
+var errAuditing error = errs.New(errs.Busy, "the servers have yet to see that the bucket has all their files: allow more time")
+
+// freshPoint returns a point that began after the call, and whose objects have all been seen in the bucket since.
 func (m *Manager) freshPoint(ctx context.Context) (point takenPoint, _ error) {
 	if _, _, err := m.ownFolder(ctx); err != nil {
 		return point, err
 	}
+	var audit uint64
+	m.locked(func() { // The first is random, so that no server takes another leader's audit for this one.
+		m.audit = cmp.Or(m.audit, rand.Uint64()>>1) + 1
+		audit = m.audit
+	})
 	asked := time.Now()
 	if err := backoff.Sleep(ctx, time.Microsecond); err != nil { // So that the next round is seen to be later, by any clock.
 		return point, err
@@ -119,15 +128,21 @@ func (m *Manager) freshPoint(ctx context.Context) (point takenPoint, _ error) {
 		var last outcome
 		m.locked(func() { point, last = m.newest, m.outcome })
 		switch record := m.lastRecord(); {
-		case point.began.After(asked):
+		case point.began.After(asked) && point.auditsBehind <= point.audit-audit:
 			return point, nil
 		case !record.Running():
 			return point, errNoCopy
 		case last.began.After(asked) && errs.KindOf(last.failure).Final():
 			return point, last.failure
 		}
+		var again <-chan time.Time
+		if point.began.After(asked) {
+			last.failure, again = cmp.Or(last.failure, errAuditing), time.After(maxAskPause)
+		}
 		select {
 		case <-next:
+		case <-again:
+			m.roundDue.Raise()
 		case <-ctx.Done():
 			return point, fmt.Errorf("no point has been completed: %w", cmp.Or(last.failure, ctx.Err()))
 		}
@@ -155,6 +170,7 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 		return err
 	}
 	r := &round{Manager: m, record: record, id: rand.Uint64(), answered: notify.NewSignal(), servers: map[ids.Incarnation]*answers{}}
+	m.locked(func() { r.audit = m.audit })
 	point, err := r.run(ctx)
 	if err != nil {
 		return err
@@ -179,11 +195,16 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 	if err := folder.Write(ctx, name.String(), offsite.Encode(point)); err != nil {
 		return err
 	}
+	if newest, err := folder.Newest(ctx, math.MaxInt64); newest != name { // That is how a restore finds it.
+		return errs.New(errs.Busy, "the new point is not listed as the newest: %w", cmp.Or(err, errors.New(newest.String()+" is")))
+	}
 	last.OffsitePoint, last.Number = point.OffsitePoint, name.Number
 	if _, err := m.changeUnlessRestarted(ctx, record, func(o *registry.Offsite) { o.Last = last }); err != nil {
 		return errs.New(errs.Busy, "%w", err)
 	}
-	m.locked(func() { m.newest = takenPoint{point.OffsitePoint, name, record.Generation, began, beganWall} })
+	m.locked(func() {
+		m.newest = takenPoint{point.OffsitePoint, name, record.Generation, began, beganWall, r.audit, r.auditsBehind}
+	})
 	return nil
 }
 
@@ -226,6 +247,11 @@ type round struct {
 	id       uint64
 	answered notify.Signal // Raised when no call is left open.
 
+	audit, auditsBehind uint64 // As in takenPoint.
+	// Of the sources that parts have named, those that the point may name too, and the others.
+	claimed map[ids.Volume]offsite.Source
+	barred  []ids.Volume
+
 	mu      sync.Mutex // Guards the fields below.
 	servers map[ids.Incarnation]*answers
 	open    int
@@ -244,6 +270,7 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	r.claimed = map[ids.Volume]offsite.Source{}
 	var why error
 	for began := time.Now(); ; {
 		for _, server := range r.Servers.All() {
@@ -251,6 +278,10 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 		}
 		r.awaitAnswers()
 		parts, failure := r.heard()
+		if err := r.claimSources(ctx, parts); err != nil {
+			return nil, err
+		}
+		parts = slices.DeleteFunc(parts, r.namesBarred)
 		tables, err := r.Registry.TablesAt(ctx, registry.Ready) // After the parts, so that no row is ahead of its table.
 		if err != nil {
 			return nil, cmp.Or(why, err)
@@ -298,7 +329,7 @@ func (r *round) ask(ctx context.Context, calls *sync.WaitGroup, server *servermg
 	}
 	r.servers[server.Incarnation], a.asking = a, true
 	r.open++
-	request := control.ShipRequest{URL: r.record.URL, Generation: r.record.Generation, Settings: r.record.Settings, Round: r.id}
+	request := control.ShipRequest{URL: r.record.URL, Generation: r.record.Generation, Settings: r.record.Settings, Round: r.id, Barred: r.barred, Audit: r.audit}
 	for _, part := range a.parts {
 		request.Heard = append(request.Heard, part.Object)
 	}
@@ -358,14 +389,11 @@ func (r *round) describe(ctx context.Context, tables []schema.Table, parts []con
 	var volumes []ids.Volume
 	for _, part := range parts {
 		p.Parts, volumes = append(p.Parts, part.Object), append(volumes, part.Sources...)
+		r.auditsBehind = max(r.auditsBehind, part.AuditsBehind)
 	}
 	slices.Sort(volumes)
 	for _, volume := range slices.Compact(volumes) {
-		source, err := r.Registry.Source(ctx, volume)
-		if err != nil {
-			return nil, err
-		}
-		p.Sources = append(p.Sources, offsite.Source{Volume: volume, URL: source.URL, Pin: source.Pin})
+		p.Sources = append(p.Sources, r.claimed[volume])
 	}
 	var watermark registry.Watermark
 	err := backoff.Steps(ctx,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -62,12 +63,21 @@ func (m *Manager) Status(ctx context.Context, _ *rpc.None) (*wire.OffsiteStatus,
 	if _, err := m.readRecord(ctx); err != nil {
 		return nil, err
 	}
-	source, err := m.Registry.Source(ctx, ids.FirstOffsite)
-	if err != nil && !errs.Is(err, errs.NotFound) {
+	sources, err := m.Registry.Sources(ctx)
+	if err != nil {
 		return nil, err
 	}
 	s := m.copyStatus()
 	s.UnfetchedBytes = m.unfetchedBytes()
+	var source registry.Source
+	for _, each := range sources {
+		if each.Volume == ids.FirstOffsite {
+			source = each
+		}
+		if !each.Released && each.URL != s.URL && !slices.Contains(s.Needs, each.URL) {
+			s.Needs = append(s.Needs, each.URL)
+		}
+	}
 	if origin := source.Origin; origin != nil {
 		s.Restore = &wire.RestoreStatus{From: source.URL, Point: origin.Point, Serving: origin.Serving, Released: source.Released, Instances: origin.Instances}
 		m.locked(func() {

@@ -79,6 +79,8 @@ type OffsiteStatus struct {
 	// Pins are those of other clusters, which were founded from this copy. Each keeps a point from being collected.
 	Pins []string `json:"pins,omitempty"`
 
+	// Needs has the URLs of the other copies whose files a table, a backup or a point of this cluster may name.
+	Needs []string `json:"needs,omitempty"`
 	// UnfetchedBytes is what restored tables still read from an off-site copy.
 	UnfetchedBytes int64          `json:"unfetched_bytes"`
 	Restore        *RestoreStatus `json:"restore,omitempty"`

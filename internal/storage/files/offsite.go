@@ -62,6 +62,17 @@ func (c *Client) objectOf(ctx context.Context, f ids.File) (_ s3.Store, name str
 	return store, OffsiteName(f), nil
 }
 
+// ObjectReader reads an object that should exist. A read of bytes that it lacks altogether fails with errs.Corrupt.
+func ObjectReader(ctx context.Context, store s3.Store, name string) io.ReaderAt {
+	return storerpc.ReaderFunc(func(p []byte, off int64) (int, error) {
+		data, err := store.Get(ctx, name, off, len(p))
+		if errs.Is(err, errs.NotFound) {
+			err = errs.New(errs.Corrupt, "%w", err)
+		}
+		return copy(p, data), err
+	})
+}
+
 // Copies returns a reader of each copy of a sorted file, in the order to try them. They are for storefmt.CopySorted.
 func (c *Client) Copies(ctx context.Context, f ids.File) (copies []io.ReaderAt, _ error) {
 	if f.Volume.InBucket() {
@@ -69,13 +80,7 @@ func (c *Client) Copies(ctx context.Context, f ids.File) (copies []io.ReaderAt, 
 		if err != nil {
 			return nil, err
 		}
-		return append(copies, storerpc.ReaderFunc(func(p []byte, off int64) (int, error) {
-			data, err := store.Get(ctx, name, off, len(p))
-			if errs.Is(err, errs.NotFound) {
-				err = errs.New(errs.Corrupt, "%w", err)
-			}
-			return copy(p, data), err
-		})), nil
+		return append(copies, ObjectReader(ctx, store, name)), nil
 	}
 	volume, err := c.Volume(ctx, f.Volume)
 	if err != nil {

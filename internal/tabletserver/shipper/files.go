@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,6 +32,7 @@ const (
 // fileState is what is known of a file that some row has named.
 type fileState struct {
 	copied, busy bool
+	lost         bool  // An audit has found it missing or damaged, so an object of its name proves nothing.
 	failure      error // Of the latest attempt.
 }
 
@@ -39,24 +41,24 @@ type fileState struct {
 type fileShipper struct {
 	folder     offsite.Folder
 	client     *files.Client
+	auditor    *auditor
 	scheduler  *workclass.Scheduler
 	limiter    *rate.Limiter
 	urgentDue  notify.Signal
 	routineDue notify.Signal
 	finished   notify.Broadcast // Raised after each attempt.
 
-	// Only copyRoutine uses these two.
-	whole map[*catalog.Row]bool // The rows whose files were all copied at its last look.
-	live  int                   // The size of known when it was last pruned.
+	whole map[*catalog.Row]bool // The rows whose files were all copied at the last look of copyRoutine, which alone uses it.
+	doubt atomic.Bool           // Some files may have been forgotten since.
 
 	mu     sync.Mutex // Guards the fields below.
 	known  map[ids.File]fileState
 	urgent []ids.File
 }
 
-func newFileShipper(folder offsite.Folder, client *files.Client, scheduler *workclass.Scheduler) *fileShipper {
+func newFileShipper(folder offsite.Folder, client *files.Client, auditor *auditor, scheduler *workclass.Scheduler) *fileShipper {
 	return &fileShipper{
-		folder: folder, client: client, scheduler: scheduler, limiter: rate.NewLimiter(rate.Inf, burstBytes),
+		folder: folder, client: client, auditor: auditor, scheduler: scheduler, limiter: rate.NewLimiter(rate.Inf, burstBytes),
 		urgentDue: notify.NewSignal(), routineDue: notify.NewSignal(), known: map[ids.File]fileState{},
 	}
 }
@@ -69,14 +71,14 @@ func (s *fileShipper) limit(bytesPerS int64) {
 	}
 }
 
-// missing returns the rows' files that are not known to be in the copy. A file that is in another copy stays there.
+// missing returns the rows' files that are not known to be in the copy.
 func (s *fileShipper) missing(rows ...*catalog.Row) (found []ids.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seen := map[ids.File]bool{}
 	for _, row := range rows {
 		for f := range row.Contents.Files() {
-			if !f.Volume.Offsite() && !s.known[f].copied && !seen[f] {
+			if !s.stateLocked(f).copied && !seen[f] {
 				found, seen[f] = append(found, f), true
 			}
 		}
@@ -97,7 +99,28 @@ func (s *fileShipper) failure(list []ids.File) error {
 func (s *fileShipper) state(f ids.File) fileState {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.known[f]
+	return s.stateLocked(f)
+}
+
+// stateLocked counts a file of a source as copied until it is found lost: it stays where it is.
+func (s *fileShipper) stateLocked(f ids.File) fileState {
+	state, known := s.known[f]
+	state.copied = state.copied || !known && f.Volume.Offsite()
+	return state
+}
+
+// lose is told of a file that the bucket has lost.
+func (s *fileShipper) lose(f ids.File, why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.known[f] = fileState{busy: s.known[f].busy, lost: true, failure: why}
+}
+
+// keepOnly forgets the other files. No audit sees them, and a tablet may bring them back much later.
+func (s *fileShipper) keepOnly(named map[ids.File]bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.known, func(f ids.File, state fileState) bool { return !named[f] && !state.busy })
 }
 
 // hurry replaces the list of the files that a point waits for, and has the others looked for.
@@ -105,6 +128,7 @@ func (s *fileShipper) hurry(list []ids.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.urgent = list
+	s.doubt.Store(true)
 	s.urgentDue.Raise()
 	s.routineDue.Raise()
 }
@@ -141,6 +165,9 @@ func (s *fileShipper) copyUrgent(ctx context.Context) {
 
 // copyRoutine copies the files of all the server's rows.
 func (s *fileShipper) copyRoutine(ctx context.Context, rows []*catalog.Row) {
+	if s.doubt.Swap(false) {
+		s.whole = nil
+	}
 	whole := make(map[*catalog.Row]bool, len(rows))
 	var changed []*catalog.Row
 	for _, row := range rows {
@@ -151,26 +178,7 @@ func (s *fileShipper) copyRoutine(ctx context.Context, rows []*catalog.Row) {
 		}
 	}
 	s.whole = whole
-	s.prune(rows)
 	s.copyAll(ctx, s.missing(changed...))
-}
-
-// prune forgets the files that no row names, once they may be half of all.
-func (s *fileShipper) prune(rows []*catalog.Row) {
-	const fewFiles = 1024
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.known) < max(2*s.live, fewFiles) {
-		return
-	}
-	named := map[ids.File]bool{}
-	for _, row := range rows {
-		for f := range row.Contents.Files() {
-			named[f] = true
-		}
-	}
-	maps.DeleteFunc(s.known, func(f ids.File, state fileState) bool { return !named[f] && !state.busy })
-	s.live = len(s.known)
 }
 
 func (s *fileShipper) copyAll(ctx context.Context, list []ids.File) {
@@ -181,7 +189,7 @@ func (s *fileShipper) copyAll(ctx context.Context, list []ids.File) {
 		}
 		err := s.copy(ctx, f, uploads)
 		s.mu.Lock()
-		s.known[f] = fileState{copied: err == nil, failure: err}
+		s.known[f] = fileState{copied: err == nil, lost: err != nil && s.known[f].lost, failure: err}
 		s.mu.Unlock()
 		s.finished.Raise()
 	})
@@ -200,8 +208,13 @@ func (s *fileShipper) claim(f ids.File) bool {
 }
 
 func (s *fileShipper) copy(ctx context.Context, f ids.File, uploads *semaphore.Weighted) error {
-	if has, err := s.folder.Has(ctx, files.OffsiteName(f)); has || err != nil {
-		return err
+	if f.Volume.Offsite() { // It was lost, and only a person can put it back.
+		return s.auditor.scrub(ctx, stored{file: f}, offsite.Fingerprint{})
+	}
+	if !s.state(f).lost {
+		if has, err := s.folder.Has(ctx, files.OffsiteName(f)); has || err != nil {
+			return err
+		}
 	}
 	if err := uploads.Acquire(ctx, 1); err != nil {
 		return err

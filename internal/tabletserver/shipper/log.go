@@ -19,7 +19,12 @@ const chunkBytes = 16 << 20
 // shippedLog is the stretch of the log that the copy has. The chunks hold every record from after+1 on, without a gap.
 type shippedLog struct {
 	after  ids.Position
-	chunks []offsite.Chunk
+	chunks []shippedChunk
+}
+
+type shippedChunk struct {
+	offsite.Chunk
+	offsite.Fingerprint
 }
 
 // logShipper is safe for concurrent use.
@@ -32,8 +37,9 @@ type logShipper struct {
 	turn   *semaphore.Weighted // Of one, held for a chunk. It guards cursor.
 	cursor wal.Cursor          // At the end of shipped.
 
-	mu      sync.Mutex // Guards shipped.
+	mu      sync.Mutex // Guards the fields below.
 	shipped shippedLog
+	broken  bool // The bucket has lost one of the chunks, so the next upload begins again with all that is left of the log.
 }
 
 func newLogShipper(folder offsite.Folder, writer ids.Incarnation, log *wal.Writer, scheduler *workclass.Scheduler) *logShipper {
@@ -55,15 +61,40 @@ func (l *logShipper) forget(through ids.Position) {
 	}
 }
 
+// lose is told of an object that the bucket has lost.
+func (l *logShipper) lose(object offsite.Object) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.broken = l.broken || slices.ContainsFunc(l.shipped.chunks, func(c shippedChunk) bool { return c.Object == object })
+}
+
+// rewindIfBroken needs l.turn.
+func (l *logShipper) rewindIfBroken() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.broken {
+		l.cursor, l.shipped, l.broken = wal.Cursor{}, shippedLog{}, false
+	}
+}
+
 // keepUp uploads whole chunks, so that a busy log is not trimmed between two rounds. The next order meets any failure again.
 func (l *logShipper) keepUp(ctx context.Context) {
 	_ = l.shipWhile(ctx, func(_ ids.Position, unread int64) bool { return unread >= chunkBytes })
 }
 
 // shipThrough returns once the copy has all that is left of the log up to a durable position.
-func (l *logShipper) shipThrough(ctx context.Context, through ids.Position) (shippedLog, error) {
-	err := l.shipWhile(ctx, func(after ids.Position, _ int64) bool { return after < through })
-	return l.current(), err
+// The uploads go on until the session ends, since on a narrow link one may outlast every round.
+func (l *logShipper) shipThrough(ctx, session context.Context, through ids.Position) (shippedLog, error) {
+	done := make(chan error, 1)
+	go func() {
+		done <- l.shipWhile(session, func(after ids.Position, _ int64) bool { return after < through })
+	}()
+	select {
+	case err := <-done:
+		return l.current(), err
+	case <-ctx.Done():
+		return shippedLog{}, ctx.Err()
+	}
 }
 
 func (l *logShipper) shipWhile(ctx context.Context, due func(after ids.Position, unread int64) bool) error {
@@ -79,6 +110,7 @@ func (l *logShipper) shipChunk(ctx context.Context, due func(after ids.Position,
 		return false, err
 	}
 	defer l.turn.Release(1)
+	l.rewindIfBroken()
 	from, unread := l.log.Unread(l.cursor)
 	if from.After != l.cursor.After { // The log has been trimmed past the shipper.
 		l.advance(from, func(s *shippedLog) { *s = shippedLog{after: from.After} })
@@ -98,10 +130,12 @@ func (l *logShipper) shipChunk(ctx context.Context, due func(after ids.Position,
 	if err != nil || end.After == from.After { // In the second case it has just been trimmed, which the next call finds.
 		return err == nil, err
 	}
-	if err := l.folder.Write(ctx, w.Object.String(), w.Finish()); err != nil {
+	object := w.Finish()
+	if err := l.folder.Write(ctx, w.Object.String(), object); err != nil {
 		return false, err
 	}
-	l.advance(end, func(s *shippedLog) { s.chunks = append(s.chunks, w.Chunk) })
+	chunk := shippedChunk{w.Chunk, offsite.FingerprintOf(object)}
+	l.advance(end, func(s *shippedLog) { s.chunks = append(s.chunks, chunk) })
 	return true, nil
 }
 

@@ -46,7 +46,7 @@ type published struct {
 
 // pack describes an object of rows.
 type pack struct {
-	bytes   int
+	offsite.Fingerprint
 	written time.Time
 }
 
@@ -60,6 +60,7 @@ func (s *session) ship(ctx context.Context, request *control.ShipRequest) *contr
 	if s.round.id != request.Round {
 		s.round = round{id: request.Round, covered: map[tabletID]bool{}}
 	}
+	s.round.barred, s.round.audit = request.Barred, request.Audit
 	err := s.shipPart(ctx)
 	unheard := slices.DeleteFunc(slices.Clone(s.round.parts), func(p control.ShippedPart) bool { return slices.Contains(request.Heard, p.Object) })
 	return &control.ShipReply{Parts: unheard, Error: errs.From(err)}
@@ -73,11 +74,14 @@ func (s *session) shipPart(ctx context.Context) error {
 	}
 	due := slices.DeleteFunc(slices.Clone(state.Tablets), func(t tabletgroup.ServedTablet) bool { return s.round.covered[idOf(t.Row)] })
 	awaitFiles := s.hurryFiles(ctx, due)
-	log, err := s.log.shipThrough(ctx, state.Through)
+	log, err := s.log.shipThrough(ctx, s.ctx, state.Through)
 	if err != nil {
 		return err
 	}
 	awaitFiles()
+	if err := s.audit(ctx); err != nil {
+		return err
+	}
 
 	chosen, leftOut := s.choose(due, log.after)
 	if len(chosen) > 0 {
@@ -123,8 +127,10 @@ func (s *session) choose(due []tabletgroup.ServedTablet, logAfter ids.Position) 
 			next = published{row: t.Row, after: t.After}
 		}
 		switch {
-		case next.standsFor(t.Row) && next.after >= logAfter:
+		case next.standsFor(t.Row) && next.after >= logAfter && !s.namesBarred(next.row):
 			chosen = append(chosen, next)
+		case s.namesBarred(t.Row):
+			leftOut = cmp.Or(leftOut, error(errs.New(errs.Busy, "it has yet to fetch its files from a copy that no new point may rest on")))
 		case len(missing) > 0:
 			leftOut = cmp.Or(s.files.failure(missing), leftOut, error(errs.New(errs.Busy, "its sorted files are still being uploaded")))
 		default:
@@ -134,17 +140,21 @@ func (s *session) choose(due []tabletgroup.ServedTablet, logAfter ids.Position) 
 	return chosen, leftOut
 }
 
+func (s *session) namesBarred(row *catalog.Row) bool {
+	return len(s.round.barred) > 0 && slices.ContainsFunc(appendSources(nil, row), func(v ids.Volume) bool { return slices.Contains(s.round.barred, v) })
+}
+
 // wasteful returns the packs whose live rows should move to a new one.
 func (s *session) wasteful() map[offsite.Object]bool {
-	live, found := map[offsite.Object]int{}, map[offsite.Object]bool{}
+	live, found := map[offsite.Object]int64{}, map[offsite.Object]bool{}
 	for _, p := range s.published {
-		live[p.ref.Pack] += int(p.ref.Length)
+		live[p.ref.Pack] += int64(p.ref.Length)
 	}
 	for name, p := range s.packs {
 		if live[name] == 0 {
 			delete(s.packs, name)
 		}
-		found[name] = live[name] < p.bytes/4 || time.Since(p.written) > repackAfter && live[name] < max(p.bytes, packBytes/2)
+		found[name] = live[name] < p.Bytes/4 || time.Since(p.written) > repackAfter && live[name] < max(p.Bytes, packBytes/2)
 	}
 	return found
 }
@@ -161,7 +171,7 @@ func (s *session) uploadRows(ctx context.Context, tablets []published) error {
 			task.Yield()
 		}
 		if full := open; len(full.Data) >= packBytes || len(full.Data) > 0 && i == len(tablets)-1 {
-			s.packs[full.Object] = pack{len(full.Data), time.Now()}
+			s.packs[full.Object] = pack{offsite.FingerprintOf(full.Data), time.Now()}
 			uploads.Go(func() error { return s.folder.Write(ctx, full.Object.String(), full.Data) })
 			open = offsite.Pack{Object: offsite.NewObject(offsite.Rows, s.writer)}
 			task.Resume()
@@ -173,7 +183,7 @@ func (s *session) uploadRows(ctx context.Context, tablets []published) error {
 
 func (s *session) uploadPart(ctx context.Context, tablets []published, through ids.Position, log shippedLog) error {
 	part := offsite.Part{Through: through}
-	shipped := control.ShippedPart{Object: offsite.NewObject(offsite.Parts, s.writer)}
+	shipped := control.ShippedPart{Object: offsite.NewObject(offsite.Parts, s.writer), AuditsBehind: s.round.auditsBehind}
 	least := through
 	for _, t := range tablets {
 		span := offsite.Span{Table: t.row.Table, Range: t.row.Range}
@@ -184,7 +194,7 @@ func (s *session) uploadPart(ctx context.Context, tablets []published, through i
 	}
 	for _, c := range log.chunks {
 		if least < through && c.Last > least && c.First <= through {
-			part.Log = append(part.Log, c)
+			part.Log = append(part.Log, c.Chunk)
 		}
 	}
 	if err := s.folder.Write(ctx, shipped.Object.String(), offsite.Encode(&part)); err != nil {

@@ -48,11 +48,12 @@ type session struct {
 	idleFrom   atomic.Pointer[time.Time]
 	generation uint64
 
-	group  *tabletgroup.Group
-	writer ids.Incarnation
-	folder offsite.Folder
-	files  *fileShipper
-	log    *logShipper
+	group   *tabletgroup.Group
+	writer  ids.Incarnation
+	folder  offsite.Folder
+	files   *fileShipper
+	log     *logShipper
+	auditor *auditor
 
 	published map[tabletID]published
 	packs     map[offsite.Object]pack // Those that published names.
@@ -64,6 +65,10 @@ type round struct {
 	id      uint64
 	parts   []control.ShippedPart
 	covered map[tabletID]bool
+
+	// As in control.ShipRequest and control.ShippedPart.
+	barred              []ids.Volume
+	audit, auditsBehind uint64
 }
 
 // Ship answers control.Ship.
@@ -95,9 +100,12 @@ func (s *Shipper) begin(folder offsite.Folder, generation uint64) *session {
 	n := &session{generation: generation, group: s.group, writer: s.group.Owner.Incarnation, folder: folder, packs: map[offsite.Object]pack{}}
 	n.ctx, n.end = context.WithCancel(s.ctx)
 	n.idleFrom.Store(new(time.Now()))
-	n.files = newFileShipper(folder, s.files, s.group.Scheduler)
+	n.auditor = newAuditor(folder, s.files)
+	n.files = newFileShipper(folder, s.files, n.auditor, s.group.Scheduler)
 	n.log = newLogShipper(folder, n.writer, s.group.Log, s.group.Scheduler)
 	go n.files.copyUrgent(n.ctx)
+	go n.auditor.keepLooking(n.ctx)
+	go n.auditor.keepScrubbing(n.ctx)
 	go n.repeat(n.files.routineDue, func() { n.files.copyRoutine(n.ctx, s.group.CommittedRows()) })
 	go n.repeat(nil, func() { n.log.keepUp(n.ctx) })
 	return n

@@ -59,7 +59,7 @@ var mutants = []mutant{
 		[]string{"TestFilesThatOnlyABackupNamesStayInTheCopy"},
 	},
 	{
-		"trust a pin that came too late", "internal/cluster/offsite/points.go",
+		"trust a pin that came too late", "internal/cluster/offsite/pins.go",
 		"return f.Require(ctx, original)", "return nil",
 		[]string{"TestARestoreThatPinsTooLateFails"},
 	},

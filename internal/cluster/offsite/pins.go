@@ -1,0 +1,144 @@
+package offsite
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/storage/files"
+)
+
+// A point may name files of another copy, and the pin that keeps them. Before it does, a claim is written beside that pin, with the
+// URL of the point's folder. So the need is recorded where the files are, and outlives the cluster and its choice of folder.
+
+const (
+	pinsFolder = "pins/"
+	// claimMark is between the name of a pin and the rest of its claim's.
+	claimMark = ".for-"
+)
+
+// ErrNeeded says that a pin must stay.
+var ErrNeeded = errors.New("the copy is still needed")
+
+// NewPin returns a name for a pin of a cluster.
+func NewPin(cluster string) string { return pinsFolder + cluster + "-" + rand.Text()[:8] }
+
+// PinOf returns the pin that a claim is about, and a pin as it is.
+func PinOf(name string) string {
+	pin, _, _ := strings.Cut(name, claimMark)
+	return pin
+}
+
+// Pins lists the pins and their claims, each of which keeps a point.
+func (f Folder) Pins(ctx context.Context) (pins []string, _ error) {
+	for name, err := range f.names(ctx, pinsFolder, pageNames) {
+		if err != nil {
+			return nil, err
+		}
+		pins = append(pins, pinsFolder+name)
+	}
+	return pins, nil
+}
+
+// Pin keeps all that a point needs until the pin is deleted. The original is that point, or another pin of it.
+//
+// A collector deletes points, then lists the pins, and then deletes what neither needs. Pin writes,
+// and then sees that the original is still there. So one of the two sees the other, whatever pauses.
+func (f Folder) Pin(ctx context.Context, original, pin string) error {
+	object, err := f.read(ctx, original)
+	if err != nil {
+		return err
+	}
+	if _, err := Decode[Point](object); err != nil {
+		return f.blame(original, err)
+	}
+	if err := f.Write(ctx, pin, object); err != nil {
+		return err
+	}
+	return f.Require(ctx, original)
+}
+
+// Claim records that points of the copy at a URL may name a pin. It fails with errs.Corrupt if the pin is missing or damaged.
+func (f Folder) Claim(ctx context.Context, pin, url string) error {
+	point, err := f.Point(ctx, pin)
+	if err != nil || url == f.URL {
+		return err
+	}
+	hash := sha256.Sum256([]byte(url))
+	claim := fmt.Sprintf("%s%s%x", pin, claimMark, hash[:8])
+	if _, err := f.Point(ctx, claim); !errs.Is(err, errs.Corrupt) {
+		return err
+	}
+	point.ClaimedBy = url
+	return f.Write(ctx, claim, Encode(point))
+}
+
+// Unpin deletes a pin and its claims. It fails with ErrNeeded if a point names it, in a copy that has a claim or in one of some others.
+func (f Folder) Unpin(ctx context.Context, fc *files.Client, pin string, urls ...string) error {
+	claims, err := f.Pins(ctx)
+	if err != nil {
+		return err
+	}
+	claims = slices.DeleteFunc(claims, func(name string) bool { return !strings.HasPrefix(name, pin+claimMark) })
+	spared := map[string]bool{}
+	for _, claim := range claims {
+		point, err := f.Point(ctx, claim)
+		if err == nil {
+			err = requireUnnamed(ctx, fc, point.ClaimedBy, pin)
+		}
+		if errors.Is(err, ErrNeeded) {
+			return err
+		} else if err != nil {
+			return errs.New(errs.Precondition, "a copy that may need %s/%s cannot be read: %w. If it is gone for good, delete the object %s", f.URL, pin, err, claim)
+		}
+		spared[point.ClaimedBy] = true
+	}
+	for _, url := range urls {
+		if spared[url] {
+			continue
+		}
+		if err := requireUnnamed(ctx, fc, url, pin); err != nil {
+			return err
+		}
+	}
+	return f.Delete(ctx, append([]string{pin}, claims...))
+}
+
+// requireUnnamed fails with ErrNeeded if a point of the copy at a URL names a pin, even one that is only pinned.
+func requireUnnamed(ctx context.Context, fc *files.Client, url, pin string) error {
+	f, err := Open(fc, url)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for name, err := range f.Points(ctx) {
+		if err != nil {
+			return err
+		}
+		names = append(names, name.String())
+	}
+	pins, err := f.Pins(ctx) // After the points: see Pin.
+	if err != nil {
+		return err
+	}
+	names = append(names, pins...)
+	slices.Reverse(names) // The oldest are the likeliest.
+	return parallel.Try(ctx, CallsAtOnce, names, func(ctx context.Context, name string) error {
+		point, err := f.Point(ctx, name)
+		switch {
+		case errs.Is(err, errs.Corrupt):
+			if _, look := f.Get(ctx, name, 0, 1); errs.Is(look, errs.NotFound) { // It has just been collected.
+				return nil
+			}
+		case err == nil && slices.ContainsFunc(point.Sources, func(s Source) bool { return s.Pin == pin }):
+			return errs.New(errs.Precondition, "%w: the copy %s has %s, which names its files. If that copy has been given up, delete its folder", ErrNeeded, url, name)
+		}
+		return err
+	})
+}
