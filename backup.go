@@ -109,6 +109,11 @@ func (c *Client) RestoreTable(ctx context.Context, table, backup string, o Resto
 //	Get(ctx context.Context, name string, limit int) ([]byte, error)
 //	// Put stores data durably, whole or not at all. A name may have slashes.
 //	Put(ctx context.Context, name string, data []byte) error
+//
+// If two jobs may be given one place at once, it needs a third, or the later may replace a copy that was confirmed:
+//
+//	// PutNew is Put, except that it leaves a file that exists as it is.
+//	PutNew(ctx context.Context, name string, data []byte) error
 type Place = archive.Place
 
 // Copy is a job on the copy of a backup in a Place, with so many Workers. Its counters

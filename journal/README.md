@@ -628,3 +628,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2209](2209-b209-a-listing-out-of-order.md) B209: a bucket that lists out of order restored an older point
 - [2289](2289-b289-requests-cut-off-at-two-seconds.md) B289: requests to a bucket were cancelled at 2 s
 - [2290](2290-b290-a-narrow-link.md) B290: over a narrow link, a copy or a restore never ended
+- [2218](2218-b218-two-copies-in-one-place.md) B218: of two `copy-out`s to one folder, one succeeded and left the other's backup
+- [2231](2231-b231-a-resumed-copy-in-lacked-rows.md) B231: a resumed `copy-in` counted rows that had been dropped
+- [2251](2251-b251-a-backup-lost-the-size-limit.md) B251: a restored table lost its size limit and its Bloom setting

@@ -25,7 +25,7 @@ import (
 const bucketTimeout = time.Minute
 
 // openPlace takes the path of a folder, or the URL of a bucket.
-func openPlace(where string) (archive.Place, error) {
+func openPlace(where string) (archive.SharedPlace, error) {
 	if !strings.Contains(where, "://") {
 		if scheme, _, found := strings.Cut(where, ":"); where == "" || found && slices.Contains([]string{"s3", "http", "https"}, strings.ToLower(scheme)) {
 			return nil, fmt.Errorf("'%s' names no place: give a folder, or s3://BUCKET/PREFIX, or https://HOST/BUCKET/PREFIX", where)
@@ -49,11 +49,19 @@ func (dir folderPlace) Get(_ context.Context, name string, limit int) ([]byte, e
 }
 
 func (dir folderPlace) Put(_ context.Context, name string, data []byte) error {
+	return dir.store(atomicfile.WriteShared, name, data)
+}
+
+func (dir folderPlace) PutNew(_ context.Context, name string, data []byte) error {
+	return dir.store(atomicfile.WriteNew, name, data)
+}
+
+func (dir folderPlace) store(write func(string, []byte, fs.FileMode) error, name string, data []byte) error {
 	path := filepath.Join(string(dir), name)
 	if err := atomicfile.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return atomicfile.Write(path, data, 0o666)
+	return write(path, data, 0o666)
 }
 
 // bucketPlace waits out a failure only once the bucket has answered: before that, the
@@ -78,6 +86,10 @@ func (b *bucketPlace) Put(ctx context.Context, name string, data []byte) error {
 		}
 		return b.ReadBack(ctx, name, int64(len(data)), data)
 	})
+}
+
+func (b *bucketPlace) PutNew(ctx context.Context, name string, data []byte) error {
+	return b.patiently(ctx, func() error { return b.Bucket.PutNew(ctx, name, data) })
 }
 
 func (b *bucketPlace) patiently(ctx context.Context, request func() error) error {

@@ -2,6 +2,7 @@
 package atomicfile
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -19,15 +20,52 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 func WriteKnowing(path string, content func(draft string) []byte, mode fs.FileMode) error {
 	draft := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".draft")
 	_ = os.Remove(draft) // One that a crash has left may have another mode. If it stays, the next step says so.
+	if err := writeDraft(draft, content, mode); err != nil {
+		return err
+	}
+	return Rename(draft, path)
+}
+
+// WriteShared is Write for a path that several processes may write at once. One that is killed leaves a hidden draft behind.
+func WriteShared(path string, data []byte, mode fs.FileMode) error {
+	return throughOwnDraft(path, data, mode, os.Rename)
+}
+
+// WriteNew is WriteShared, except that it leaves a file that exists as it is.
+func WriteNew(path string, data []byte, mode fs.FileMode) error {
+	return throughOwnDraft(path, data, mode, func(draft, path string) error {
+		err := os.Link(draft, path)
+		if err != nil && !errors.Is(err, fs.ErrExist) { // The file system has no links, so an empty file holds the name for a moment.
+			if err = writeDraft(path, func(string) []byte { return nil }, mode); err == nil {
+				err = os.Rename(draft, path)
+			}
+		}
+		if errors.Is(err, fs.ErrExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+func throughOwnDraft(path string, data []byte, mode fs.FileMode, publish func(draft, path string) error) error {
+	draft := filepath.Join(filepath.Dir(path), "."+rand.Text()+".draft")
+	defer func() { _ = os.Remove(draft) }()
+	if err := writeDraft(draft, func(string) []byte { return data }, mode); err != nil {
+		return err
+	}
+	if err := publish(draft, path); err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(path))
+}
+
+func writeDraft(draft string, content func(draft string) []byte, mode fs.FileMode) error {
 	f, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	_, err = f.Write(content(draft))
-	if err = errors.Join(err, sync(f), f.Close()); err != nil {
-		return err
-	}
-	return Rename(draft, path)
+	return errors.Join(err, sync(f), f.Close())
 }
 
 // Rename is os.Rename within one folder, except that the new name survives a power cut.

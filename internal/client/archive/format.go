@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/model/block"
@@ -37,11 +38,23 @@ type Place interface {
 	Put(ctx context.Context, name string, data []byte) error
 }
 
+// SharedPlace is a Place that can tell which of two jobs came first.
+type SharedPlace interface {
+	Place
+	// PutNew is Put, except that it leaves a file that exists as it is.
+	PutNew(ctx context.Context, name string, data []byte) error
+}
+
 // manifest is written last, so a copy that has one was complete.
 type manifest struct {
 	Backup   schema.Backup
 	Families schema.Families
 	Cuts     [][]byte // Between the parts.
+
+	// As in schema.Table.
+	NoBloomFilters bool          `json:",omitempty"`
+	TierAfter      time.Duration `json:",omitempty"`
+	MaxBytes       int64         `json:",omitempty"`
 }
 
 // id names the folder of the parts, so that those of two backups can never be mixed.

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/codec"
@@ -32,7 +35,8 @@ const (
 //
 // The cells are written to a draft, which has no rules, and each piece that is in is
 // noted in a ledger. Both are tables, so any machine can go on with the job, and the
-// place is only read. A backup of the draft is then restored under the real name, which
+// place is only read. Anybody may change the draft meanwhile, so a backup of it is read
+// through. If that has the copy's cells, it is restored under the real name, which
 // copies no data. Every step may be taken twice.
 type arrival struct {
 	*Job
@@ -40,7 +44,10 @@ type arrival struct {
 	client        *client.Client
 	draft, ledger string
 	draftID       ids.Table
+	digest        atomic.Uint64 // Of the pieces that are in.
 }
+
+var errSpoilt = errors.New("rows or families were changed or lost in it meanwhile")
 
 // In makes a new table out of the copy in the place.
 func (j *Job) In(ctx context.Context, c *client.Client, table string, keepRules bool) error {
@@ -70,11 +77,30 @@ func (j *Job) In(ctx context.Context, c *client.Client, table string, keepRules 
 		_, err = c.AlterTable(ctx, &wire.AlterTableRequest{Name: table, Changes: a.changes(schema.Update)})
 	}
 	if err == nil {
+		err = a.setLimits(ctx, found, keepRules)
+	}
+	if err == nil {
 		err = a.tidy(ctx)
 	}
 	if err != nil && a.draftID != 0 {
 		err = fmt.Errorf("%w\nThe same command goes on from here. To give up, drop the tables %s and %s", err, a.draft, a.ledger)
 	}
+	return err
+}
+
+// setLimits gives the table what its draft could not have. A size limit would stop the load, and tiering needs the rules.
+func (a *arrival) setLimits(ctx context.Context, table *schema.Table, keepRules bool) error {
+	request := &wire.AlterTableRequest{Name: table.Name}
+	if table.MaxBytes == 0 && a.MaxBytes != 0 {
+		request.MaxBytes = &a.MaxBytes
+	}
+	if keepRules && table.TierAfter == 0 && a.TierAfter != 0 {
+		request.TierAfter = &a.TierAfter
+	}
+	if request.MaxBytes == nil && request.TierAfter == nil {
+		return nil
+	}
+	_, err := a.client.AlterTable(ctx, request)
 	return err
 }
 
@@ -106,7 +132,11 @@ func (a *arrival) hasRules(table *schema.Table) bool {
 
 // loadAndRestore has the table born with its rules. One that has split into many tablets may not be given large rules later.
 func (a *arrival) loadAndRestore(ctx context.Context, table string, keepRules bool) (*schema.Table, error) {
-	if err := a.load(ctx); err != nil {
+	err := a.load(ctx)
+	if errors.Is(err, errSpoilt) {
+		err = a.load(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	request := &wire.RestoreTableRequest{Name: table, Backup: a.draft}
@@ -116,12 +146,12 @@ func (a *arrival) loadAndRestore(ctx context.Context, table string, keepRules bo
 	return a.client.RestoreTable(ctx, request)
 }
 
-// load fills the draft, and makes a backup of it.
+// load fills the draft, and makes a backup of it that has just what the copy has.
 func (a *arrival) load(ctx context.Context) error {
 	// Half, so that an older master can still give the table its rules once the draft has split.
 	mostCuts := min(wire.MaxCuts, wire.MaxDefinitionBytes/2/len(codec.Marshal(a.Families)))
 	for _, request := range []*wire.CreateTableRequest{
-		{Name: a.draft, Families: a.changes(schema.Create), Cuts: fewEnough(a.Cuts, mostCuts, maxCutBytes)},
+		{Name: a.draft, Families: a.changes(schema.Create), Cuts: fewEnough(a.Cuts, mostCuts, maxCutBytes), NoBloomFilters: a.NoBloomFilters},
 		{Name: a.ledger, Families: []schema.Change{{Op: schema.Create, Family: doneFamily}}},
 	} {
 		if _, err := a.client.CreateTable(ctx, request); unless(errs.Exists, err) != nil {
@@ -133,15 +163,29 @@ func (a *arrival) load(ctx context.Context) error {
 		return err
 	}
 	a.draftID = draft.ID
+	a.digest.Store(0)
 	if err := a.eachPart(ctx, a.manifest, a.loadPart); err != nil {
 		return err
 	}
-	// Writes go by name, so some may have gone to a draft that is no more.
-	if now, err := a.client.Describe(ctx, a.draft); err != nil || now.ID != a.draftID {
-		return cmp.Or[error](err, errs.New(errs.Precondition, "%s was dropped and made again meanwhile", a.draft))
+	if _, err = a.client.CreateBackup(ctx, &wire.CreateBackupRequest{Name: a.draft, Table: a.draft}); unless(errs.Exists, err) != nil {
+		return err
 	}
-	_, err = a.client.CreateBackup(ctx, &wire.CreateBackupRequest{Name: a.draft, Table: a.draft})
-	return unless(errs.Exists, err)
+	return a.checkBackup(ctx)
+}
+
+// checkBackup throws all the work away, and fails with errSpoilt, unless the draft's backup has the copy's families and cells.
+func (a *arrival) checkBackup(ctx context.Context) error {
+	table, tablets, err := a.client.BackupTable(ctx, a.draft)
+	if err != nil {
+		return err
+	}
+	sameFamilies := slices.EqualFunc(table.Families, a.Families, func(has, want schema.Family) bool {
+		return has.Name == want.Name && has.Aggregate == want.Aggregate
+	})
+	if found, err := a.digestBackup(ctx, a.client, a.draft, table.ID, tablets); err != nil || sameFamilies && found == a.digest.Load() {
+		return err
+	}
+	return cmp.Or[error](a.tidy(ctx), errs.New(errs.Precondition, "%s has been given up, since %w", a.draft, errSpoilt))
 }
 
 // fewEnough returns every nth cut, so that they are within both limits. A table can split into more tablets than it
@@ -180,17 +224,22 @@ func (a *arrival) loadPart(ctx context.Context, part index) (index, error) {
 func (a *arrival) loadPiece(ctx context.Context, name string, p piece) error {
 	// With the ID, the note says nothing of a draft that was dropped and made again.
 	note := cell.Cell{Row: fmt.Appendf(nil, "%d %s", a.draftID, name), Family: []byte(doneFamily), Kind: cell.Put}
-	var done presence
-	if _, err := a.client.Table(a.ledger).Read(ctx, client.Query{Ranges: keys.Set{keys.Single(note.Row)}}, &done); err != nil || done {
+	var noted notedDigest
+	if _, err := a.client.Table(a.ledger).Read(ctx, client.Query{Ranges: keys.Set{keys.Single(note.Row)}}, &noted); err != nil || noted.found {
+		a.digest.Add(noted.sum)
 		return err
 	}
+	var sum uint64
 	err := eachBlock(ctx, a.Place, name, p, func(b *block.Block) error {
+		sum += digest(b)
 		cells, entries := a.asWrites(b)
 		return a.write(ctx, a.draft, cells, entries)
 	})
 	if err != nil {
 		return err
 	}
+	a.digest.Add(sum)
+	note.Value = binary.LittleEndian.AppendUint64(nil, sum)
 	var b block.Block
 	b.Add(&note)
 	return a.write(ctx, a.ledger, &b, nil)
@@ -223,9 +272,22 @@ func (a *arrival) write(ctx context.Context, table string, cells *block.Block, e
 	return backoff.While(ctx, again, func() error { return cmp.Or(a.client.Table(table).WritePatiently(ctx, cells, entries)...) })
 }
 
-// presence is a client.Sink that tells whether there was a cell.
-type presence bool
+// notedDigest is a client.Sink for a row of the ledger.
+type notedDigest struct {
+	sum   uint64
+	found bool
+}
 
-func (p *presence) Cells(block.Span) error { *p = true; return nil }
-func (*presence) Whole(*keys.Range) error  { return nil }
-func (*presence) Restart() error           { return nil }
+func (n *notedDigest) Cells(s block.Span) error {
+	if err := s.Block.Load(); err != nil {
+		return err
+	}
+	var c cell.Cell
+	if s.Block.Cell(s.From, &c); len(c.Value) == binary.Size(n.sum) {
+		n.sum, n.found = binary.LittleEndian.Uint64(c.Value), true
+	}
+	return nil
+}
+
+func (*notedDigest) Whole(*keys.Range) error { return nil }
+func (*notedDigest) Restart() error          { return nil }

@@ -25,6 +25,9 @@ type Job struct {
 // eachPart has work return the index of every part.
 func (j *Job) eachPart(ctx context.Context, m *manifest, work func(context.Context, index) (index, error)) error {
 	j.Tablets.Store(int64(m.parts()))
+	for _, counter := range []*atomic.Int64{&j.TabletsDone, &j.Bytes, &j.Cells} {
+		counter.Store(0)
+	}
 	workers, working := errgroup.WithContext(ctx)
 	workers.SetLimit(cmp.Or(j.Workers, DefaultWorkers))
 	for i := 0; i < m.parts() && working.Err() == nil; i++ {

@@ -19,7 +19,7 @@ func (j *Job) Out(ctx context.Context, c *client.Client, backup string) error {
 	if err != nil {
 		return err
 	}
-	m := &manifest{Backup: *table.Backup, Families: table.Families}
+	m := &manifest{Backup: *table.Backup, Families: table.Families, NoBloomFilters: table.NoBloomFilters, TierAfter: table.TierAfter, MaxBytes: table.MaxBytes}
 	for _, t := range tablets[1:] {
 		m.Cuts = append(m.Cuts, t.Range.Start)
 	}
@@ -28,7 +28,7 @@ func (j *Job) Out(ctx context.Context, c *client.Client, backup string) error {
 		return errs.New(errs.Invalid, "the bounds of the backup's %d tablets take over %d bytes, so a copy could not be read: use tern export",
 			m.parts(), maxFileBytes)
 	}
-	if err := j.claim(ctx, m); err != nil {
+	if _, err := j.finished(ctx, m); err != nil {
 		return err
 	}
 	err = j.eachPart(ctx, m, func(ctx context.Context, part index) (index, error) {
@@ -43,31 +43,46 @@ func (j *Job) Out(ctx context.Context, c *client.Client, backup string) error {
 		}
 		return j.verifyPart(ctx, part) // A bucket reads back only a file's end, which the damaged file may have too.
 	})
-	if err == nil {
-		err = j.claim(ctx, m) // Another copy may have been finished meanwhile.
-	}
 	if err != nil {
 		return err
 	}
-	return j.Place.Put(ctx, manifestName, sealed)
+	return j.finish(ctx, m, sealed)
 }
 
-// claim fails if the place has a copy of another backup, or what may be one.
-func (j *Job) claim(ctx context.Context, m *manifest) error {
+// finish writes the manifest, unless another job has done so meanwhile.
+func (j *Job) finish(ctx context.Context, m *manifest, sealed []byte) error {
+	if done, err := j.finished(ctx, m); done || err != nil {
+		return err
+	}
+	shared, ok := j.Place.(SharedPlace)
+	if !ok {
+		return j.Place.Put(ctx, manifestName, sealed)
+	}
+	if err := shared.PutNew(ctx, manifestName, sealed); err != nil {
+		return err
+	}
+	if done, err := j.finished(ctx, m); done || err != nil {
+		return err
+	}
+	return errs.New(errs.Unreachable, "the place took the file %s, and does not have it: check what is in front of it", manifestName)
+}
+
+// finished reports whether the place has this backup's manifest. It fails if it has another's, or what may be one.
+func (j *Job) finished(ctx context.Context, m *manifest) (bool, error) {
 	var found manifest
 	switch err := getRecord(ctx, j.Place, manifestName, &found); {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil
+		return false, nil
 	case errors.Is(err, errDamaged):
-		return errs.New(errs.Precondition, "the file %s that is there is damaged, so it may be that of another backup. "+
+		return false, errs.New(errs.Precondition, "the file %s that is there is damaged, so it may be that of another backup. "+
 			"If it is this backup's, delete it and run the command again, which mends the copy", manifestName)
 	case err != nil:
-		return err
+		return false, err
 	case found.id() != m.id():
-		return errs.New(errs.Exists, "a copy of another backup is there already (%s, of table %s at %v): name a new place",
+		return false, errs.New(errs.Exists, "a copy of another backup is there already (%s, of table %s at %v): name a new place",
 			found.Backup.Name, found.Backup.Table, time.UnixMicro(found.Backup.Started).UTC().Truncate(time.Second))
 	}
-	return nil
+	return true, nil
 }
 
 func (j *Job) copyPart(ctx context.Context, c *client.Client, request *wire.ReadBackupRequest, x index) (index, error) {

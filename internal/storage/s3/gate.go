@@ -77,7 +77,7 @@ func (g *gate) pass(ctx context.Context, s size, request func(context.Context) e
 // answered reports whether the outcome of a request shows a store that works.
 func answered(err error) bool {
 	code := minio.ToErrorResponse(err).Code
-	return err == nil || code == minio.NoSuchKey || code == minio.InvalidRange || code == minio.PreconditionFailed
+	return err == nil || code == minio.NoSuchKey || code == minio.InvalidRange
 }
 
 // awaitStall returns once a request has stood still for too long, or ctx has ended.

@@ -188,9 +188,29 @@ func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
 	return b.explain("writing", name, b.writes.pass(ctx, len(data) >= largeWriteBytes, func(ctx context.Context) error { return b.put(ctx, name, data) }))
 }
 
+// PutNew is Put, except that it leaves an object that exists as it is, if the store has conditional writes.
+func (b *Bucket) PutNew(ctx context.Context, name string, data []byte) error {
+	return b.explain("writing", name, b.writes.pass(ctx, len(data) >= largeWriteBytes, func(ctx context.Context) error {
+		var onlyNew minio.PutObjectOptions
+		onlyNew.SetMatchETagExcept("*")
+		switch err := b.putWith(ctx, name, data, onlyNew); minio.ToErrorResponse(err).StatusCode {
+		case http.StatusPreconditionFailed:
+			return nil
+		case http.StatusNotImplemented:
+			return b.put(ctx, name, data)
+		default:
+			return err
+		}
+	}))
+}
+
 func (b *Bucket) put(ctx context.Context, name string, data []byte) error {
-	_, err := b.core.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(data), "",
-		minio.PutObjectOptions{DisableContentSha256: true})
+	return b.putWith(ctx, name, data, minio.PutObjectOptions{})
+}
+
+func (b *Bucket) putWith(ctx context.Context, name string, data []byte, o minio.PutObjectOptions) error {
+	o.DisableContentSha256 = true
+	_, err := b.core.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(data), "", o)
 	return err
 }
 
