@@ -631,3 +631,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2218](2218-b218-two-copies-in-one-place.md) B218: of two `copy-out`s to one folder, one succeeded and left the other's backup
 - [2231](2231-b231-a-resumed-copy-in-lacked-rows.md) B231: a resumed `copy-in` counted rows that had been dropped
 - [2251](2251-b251-a-backup-lost-the-size-limit.md) B251: a restored table lost its size limit and its Bloom setting
+- [2232](2232-b232-parquet-wide-deltas.md) B232: Integers from DuckDB's Parquet were stored wrongly
+- [2240](2240-b240-parquet-export-index.md) B240: An export's page index hid rows from other readers
+- [2246](2246-b246-parquet-values.md) B246: Some Parquet values were stored as something else
+- [2304](2304-b304-parquet-large-cell.md) B304: An exported cell of 80 MiB could not be imported
+- [2306](2306-b306-sound-parquet-refused.md) B306: Sound Parquet files were refused

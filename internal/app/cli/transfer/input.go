@@ -50,7 +50,7 @@ func (im *Import) Open(file *os.File) (text io.ReadCloser, done func() float64, 
 		err = errors.New("a Parquet file is read from its end, so it cannot come through a pipe or be compressed as a whole")
 	case im.Format == Parquet:
 		read = new(atomic.Int64)
-		text, size, err = openParquet(file, size, im.Readings == nil, read)
+		text, size, err = im.openParquet(file, size, read)
 	case ending != "":
 		text = &textReader{ReadCloser: decompress(counted, ending)}
 	default:

@@ -40,7 +40,7 @@ func (r rig) checkMeanings(cases ...meaning) {
 		}
 		failed := err != nil || im.BadLines.Load() > 0
 		if strings.Join(values, "|") != c.values || failed != (c.cause != "") || !strings.Contains(fmt.Sprint(said, err), c.cause) {
-			r.Errorf("%q stored %q, and said: %s%v", c.text, values, said, err)
+			r.Errorf("%.200q stored %q, and said: %s%v", c.text, values, said, err)
 		}
 	}
 }

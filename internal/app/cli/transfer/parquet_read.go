@@ -4,46 +4,47 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"math/big"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
 const (
 	// parquetBatchRows are decoded at once, and then turned into text by parquetWorkers.
 	parquetBatchRows = 4096
 	parquetWorkers   = 4
-	// julian1970 is the day from which the old timestamps of 96 bits count.
-	julian1970 = 2440588
 )
 
 // openParquet turns each row of a file into a line with a flat JSON object, whose strings have escapes. So rows are
 // numbered, mapped and resumed as lines are. It counts the rows in read, and returns how many there are.
-func openParquet(in io.ReaderAt, size int64, ofCells bool, read *atomic.Int64) (_ io.ReadCloser, rows int64, err error) {
+func (im *Import) openParquet(in io.ReaderAt, size int64, read *atomic.Int64) (_ io.ReadCloser, rows int64, err error) {
 	defer blameFile(&err)
 	file, err := parquet.OpenFile(in, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(64<<10))
 	if err != nil {
 		return nil, 0, damaged(err)
 	}
-	columns, err := appendColumns(nil, file.Root(), []string{""})
+	columns, err := columnsOf(file)
+	if err == nil && im.Readings == nil {
+		err = readAsExport(columns, im.Escapes)
+	}
 	if err != nil {
 		return nil, 0, err
-	}
-	if ofCells && !slices.EqualFunc(columns, fieldNames, func(c parquetColumn, name string) bool { return slices.Equal(c.name, []string{name}) }) {
-		return nil, 0, errors.New("its columns are not those of an export, which are " + cellHeader + ". " + orGiveKey)
 	}
 	return produce(func(out io.Writer) (err error) {
 		defer blameFile(&err)
 		for _, group := range file.RowGroups() {
+			if group.NumRows() == 0 { // It has no pages, and pyarrow gives it offsets that the library refuses.
+				continue
+			}
 			if err := writeRowGroup(out, group, columns, read); err != nil {
 				return damaged(err)
 			}
@@ -68,18 +69,77 @@ func blameFile(err *error) {
 // parquetColumn is a leaf of a file's schema.
 type parquetColumn struct {
 	name       []string // Its path, fit for JSON, and cut wherever the index in a list belongs.
-	appendJSON func([]byte, parquet.Value) []byte
+	leaf       *parquet.Column
+	appendJSON valueWriter
+}
+
+// columnsOf refuses a file that has any type whose meaning would be lost.
+func columnsOf(file *parquet.File) ([]parquetColumn, error) {
+	columns, err := appendColumns(nil, file.Root(), []string{""})
+	if err != nil {
+		return nil, err
+	}
+	inArrow, err := arrowTypes(file, len(columns))
+	if err != nil {
+		return nil, err
+	}
+	var geo struct {
+		Columns map[string]jsontext.Value `json:"columns"`
+	}
+	if text, found := file.Lookup("geo"); found {
+		_ = json.Unmarshal([]byte(text), &geo) // Unless it is GeoParquet's, it names no column.
+	}
+	for i := range columns {
+		c := &columns[i]
+		switch c.appendJSON = jsonOf(c.leaf.Type()); {
+		case c.appendJSON == nil:
+			return nil, errType(c.leaf, c.leaf.Type())
+		case c.leaf.Depth() == 1 && geo.Columns[c.leaf.Name()] != nil && logicalType(c.leaf.Type()) == nil:
+			return nil, errType(c.leaf, "GEOMETRY")
+		case inArrow[i].foreign != "":
+			return nil, errType(c.leaf, inArrow[i].foreign)
+		case inArrow[i].unit != "":
+			c.appendJSON = func(out []byte, v parquet.Value) []byte { return append(appendPlain(out, v), inArrow[i].unit...) }
+		case strings.HasPrefix(file.Metadata().CreatedBy, "DuckDB"):
+			c.appendJSON = asInDuckDB(c.leaf.Type(), c.appendJSON)
+		}
+	}
+	return columns, nil
+}
+
+func errType(column *parquet.Column, name any) error {
+	return fmt.Errorf("column %s has the type %v, which cannot be imported: cast it to text", strings.Join(column.Path(), "."), name)
+}
+
+// readAsExport requires the columns of an export, in any order and case. Their texts have escapes of their own.
+func readAsExport(columns []parquetColumn, escapes Escapes) error {
+	var names []string
+	for i := range columns {
+		c := &columns[i]
+		c.name[0] = strings.ToLower(c.name[0])
+		names = append(names, strings.Join(c.name, ".0"))
+		if t := c.leaf.Type(); t.Kind() == parquet.ByteArray {
+			if _, isText := logicalType(t).(*format.StringType); isText || logicalType(t) == nil && escapes == Literal {
+				c.appendJSON = appendAsItIs
+			}
+		}
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(names)), slices.Sorted(slices.Values(fieldNames))) {
+		return fmt.Errorf("its columns, %.200s, are not those of an export, which are %s. %s", strings.Join(names, ","), cellHeader, orGiveKey)
+	}
+	return nil
 }
 
 // appendColumns names the leaves below a node as JSON's would be named, and so leaves out the levels that only make a list or a map.
 func appendColumns(columns []parquetColumn, node *parquet.Column, name []string) (_ []parquetColumn, err error) {
 	if node.Leaf() {
 		name[0] = strings.TrimPrefix(name[0], ".")
-		c := parquetColumn{name, jsonOf(node.Type())}
-		if c.appendJSON == nil {
-			return nil, fmt.Errorf("column %s has the type %v, which cannot be imported: cast it to text", strings.Join(node.Path(), "."), node.Type())
-		}
-		return append(columns, c), nil
+		return append(columns, parquetColumn{name: name, leaf: node}), nil
+	}
+	switch logicalType(node.Type()).(type) {
+	case nil, *format.ListType, *format.MapType:
+	default:
+		return nil, errType(node, node.Type())
 	}
 	for _, child := range node.Columns() {
 		below := slices.Clone(name)
@@ -168,128 +228,14 @@ func appendParquetRow(out []byte, row parquet.Row, columns []parquetColumn) []by
 	return append(out, "}\n"...)
 }
 
-// jsonOf returns how to write a type's values within a JSON string, or nil.
-func jsonOf(t parquet.Type) func([]byte, parquet.Value) []byte {
-	var logical format.LogicalTypeValue
-	if l := t.LogicalType(); l != nil {
-		logical = l.Value
-	}
-	switch l := logical.(type) {
-	case *format.TimestampType:
-		return func(out []byte, v parquet.Value) []byte {
-			return appendInstant(out, timeOf(v.Int64(), l.Unit), l.IsAdjustedToUTC)
-		}
-	case *format.DateType:
-		return func(out []byte, v parquet.Value) []byte {
-			return time.Unix(int64(v.Int32())*24*3600, 0).UTC().AppendFormat(out, time.DateOnly)
-		}
-	case *format.TimeType:
-		return func(out []byte, v parquet.Value) []byte {
-			return timeOf(v.Int64(), l.Unit).AppendFormat(out, "15:04:05.999999999")
-		}
-	case *format.DecimalType:
-		return func(out []byte, v parquet.Value) []byte { return appendDecimal(out, v, int(l.Scale)) }
-	case *format.UUIDType:
-		return func(out []byte, v parquet.Value) []byte {
-			b := v.ByteArray()
-			return fmt.Appendf(out, "%x-%x-%x-%x-%x", b[:4], b[4:6], b[6:8], b[8:10], b[10:])
-		}
-	case *format.IntType:
-		if !l.IsSigned {
-			return func(out []byte, v parquet.Value) []byte {
-				return strconv.AppendUint(out, v.Uint64()&(math.MaxUint64>>(64-l.BitWidth)), 10)
-			}
-		}
-	case *format.StringType, *format.EnumType, *format.JsonType, *format.NullType:
-	case nil:
-		if t.ConvertedType() != nil {
-			return nil
-		}
-	default:
-		return nil
-	}
-	return appendPlain
-}
-
-// appendPlain goes by a value's physical type.
-func appendPlain(out []byte, v parquet.Value) []byte {
-	switch v.Kind() {
-	case parquet.Boolean:
-		return strconv.AppendBool(out, v.Boolean())
-	case parquet.Int32:
-		return strconv.AppendInt(out, int64(v.Int32()), 10)
-	case parquet.Int64:
-		return strconv.AppendInt(out, v.Int64(), 10)
-	case parquet.Int96: // Spark means UTC by these, and Impala the local time.
-		n := v.Int96()
-		return appendInstant(out, time.Unix((int64(n[2])-julian1970)*24*3600, n.Int64()).UTC(), false)
-	case parquet.Float:
-		return appendFloat(out, float64(v.Float()), 32)
-	case parquet.Double:
-		return appendFloat(out, v.Double(), 64)
-	}
-	return appendString(out, v.ByteArray())
-}
-
-// appendFloat writes the fewest digits that give the number back, as JSON's writers do.
-func appendFloat(out []byte, f float64, bits int) []byte {
-	if size := math.Abs(f); size != 0 && (size < 1e-6 || size >= 1e21) {
-		return strconv.AppendFloat(out, f, 'e', -1, bits)
-	}
-	return strconv.AppendFloat(out, f, 'f', -1, bits)
-}
-
-func timeOf(n int64, unit format.TimeUnit) time.Time {
-	switch unit.Value.(type) {
-	case *format.MilliSeconds:
-		return time.UnixMilli(n).UTC()
-	case *format.MicroSeconds:
-		return time.UnixMicro(n).UTC()
-	}
-	return time.Unix(0, n).UTC()
-}
-
-func appendInstant(out []byte, t time.Time, utc bool) []byte {
-	if utc && t.Year() > 9999 { // A cell's timestamp may be any number.
-		return append(strconv.AppendInt(out, t.UnixMicro(), 10), "us"...)
-	}
-	if out = t.AppendFormat(out, time.RFC3339Nano); !utc {
-		return out[:len(out)-len("Z")]
-	}
-	return out
-}
-
-func appendDecimal(out []byte, v parquet.Value, scale int) []byte {
-	var text string
-	switch v.Kind() {
-	case parquet.Int32:
-		text = strconv.Itoa(int(v.Int32()))
-	case parquet.Int64:
-		text = strconv.FormatInt(v.Int64(), 10)
-	default:
-		var n big.Int
-		if b := v.ByteArray(); n.SetBytes(b).Sign() > 0 && b[0] >= 0x80 { // Two's complement.
-			n.Sub(&n, new(big.Int).Lsh(big.NewInt(1), uint(8*len(b))))
-		}
-		text = n.String()
-	}
-	digits, negative := strings.CutPrefix(text, "-")
-	if negative {
-		out = append(out, '-')
-	}
-	digits = strings.Repeat("0", max(0, scale+1-len(digits))) + digits
-	if out = append(out, digits[:len(digits)-scale]...); scale > 0 {
-		out = append(append(out, '.'), digits[len(digits)-scale:]...)
-	}
-	return out
-}
-
-// parseParquetCell takes a row of an export, whose columns openParquet has checked.
+// parseParquetCell takes a row of an export, whose columns readAsExport has checked.
 func parseParquetCell(e *entries, line []byte) (key []byte, err error) {
-	if err := e.readJSON(line, Escaped); err != nil {
+	if err := e.readJSON(line, Literal); err != nil {
 		return nil, err
 	}
-	field := func(i int) []byte { return e.reading[i].Value }
+	field := func(i int) []byte {
+		return e.reading[slices.IndexFunc(e.reading, func(f mapping.Field) bool { return string(f.Name) == fieldNames[i] })].Value
+	}
 	switch {
 	case field(valueField) == nil:
 		return nil, errors.New("it has no value")

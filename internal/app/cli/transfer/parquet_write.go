@@ -25,7 +25,9 @@ type parquetCell struct {
 
 // writeParquet takes a line for each cell, with tabs between its escaped fields.
 func writeParquet(out io.Writer, text io.Reader) error {
-	w := parquet.NewWriter(out, parquet.SchemaOf(parquetCell{}), parquet.Compression(&parquet.Zstd), parquet.SkipPageBounds("value"))
+	// Statistics would repeat whole values, and pyarrow refuses a page's header of over 16 MiB.
+	w := parquet.NewWriter(out, parquet.SchemaOf(parquetCell{}), parquet.Compression(&parquet.Zstd),
+		parquet.SkipPageBounds("value"), parquet.SkipPageStatistics("value"))
 	rows := []parquet.Row{make(parquet.Row, len(fieldNames))}
 	var fields [][]byte
 	for lines, held := bufio.NewReaderSize(text, chunkBytes), 0; ; {
