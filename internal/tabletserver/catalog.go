@@ -44,6 +44,9 @@ func (s *server) handleCatalog(calls *rpc.Server) {
 // for them; and with thousands ready to run, each step of the swaps that bring the tablets
 // back would wait behind them all.
 func (s *server) locate(ctx context.Context, request *wire.LocateRequest) (*wire.LocateReply, error) {
+	if request.Ahead < 0 {
+		return nil, errs.New(errs.Invalid, "malformed look-up: it asks for %d more tablets", request.Ahead)
+	}
 	s.Scheduler.NoteWork()
 	select {
 	case s.locating <- struct{}{}:

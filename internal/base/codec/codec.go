@@ -3,6 +3,7 @@ package codec
 
 import (
 	"bytes"
+	"encoding"
 	"errors"
 	"fmt"
 
@@ -33,6 +34,16 @@ func MarshalTo(buffer *bytes.Buffer, v any) { must(buffer, cbor.MarshalToBuffer(
 
 // Unmarshal decodes data into v, which then shares no memory with data.
 func Unmarshal(data []byte, v any) error { return decoding.Unmarshal(data, v) }
+
+// Unpack is the UnmarshalCBOR of a type that travels as a byte string. Without one, the decoder
+// would also fill the type from a list or a map, and so skip the checks of its UnmarshalBinary.
+func Unpack(data []byte, v encoding.BinaryUnmarshaler) error {
+	var packed []byte
+	if err := Unmarshal(data, &packed); err != nil {
+		return err
+	}
+	return v.UnmarshalBinary(packed)
+}
 
 // OverLimit reports whether Unmarshal failed because its data is nested too deeply, or has too long a list.
 func OverLimit(err error) bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
@@ -77,6 +78,9 @@ func (c Cuts) MarshalBinary() (data []byte, _ error) {
 	}
 	return data, nil
 }
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (c *Cuts) UnmarshalCBOR(data []byte) error { return codec.Unpack(data, c) }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (c *Cuts) UnmarshalBinary(data []byte) error {

@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc"
@@ -72,6 +73,9 @@ func (shares Shares) MarshalBinary() ([]byte, error) {
 	return b, nil
 }
 
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (shares *Shares) UnmarshalCBOR(data []byte) error { return codec.Unpack(data, shares) }
+
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (shares *Shares) UnmarshalBinary(b []byte) error {
 	*shares = make(Shares, 0, min(len(b)/38, MaxShares))
@@ -122,6 +126,9 @@ func (outcomes ShareOutcomes) MarshalBinary() ([]byte, error) {
 	}
 	return b, nil
 }
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (outcomes *ShareOutcomes) UnmarshalCBOR(data []byte) error { return codec.Unpack(data, outcomes) }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (outcomes *ShareOutcomes) UnmarshalBinary(b []byte) error {
