@@ -61,6 +61,10 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	w := s.pool.Writer(stream.SendMsg, maxRowBytesFor(ctx))
 	defer s.pool.PutWriter(w)
 	w.Charge(charge.Of(ctx))
+	// Google's Python client resumes after the key that begins a row's last response. Its Java client refuses a key within a cell.
+	if strings.Contains(admission.HeaderOf(ctx).UserAgent, "grpc-python") {
+		w.RepeatKey()
+	}
 	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
 		w.ReportProgress(q.Ranges, q.Reverse)
 	}

@@ -2,6 +2,7 @@ package grpcconn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"io"
@@ -31,6 +32,7 @@ type echo struct {
 	conn    *Conn
 	result  *status.Status
 	delay   time.Duration
+	ctx     context.Context // Of its calls. May be nil.
 	running sync.WaitGroup
 }
 
@@ -45,7 +47,7 @@ func (e *echo) Begin(s *Stream) {
 		defer e.conn.Flush()
 		defer s.End(e.result)
 		time.Sleep(e.delay)
-		for ctx := context.Background(); ; e.conn.Flush() {
+		for ctx := cmp.Or(e.ctx, context.Background()); ; e.conn.Flush() {
 			size, _, err := s.ReadLength(ctx)
 			if err != nil || size > MaxPieceBytes {
 				return
@@ -313,4 +315,16 @@ func TestBuffersHaveTheSizeAskedFor(t *testing.T) {
 		b.Bytes = b.Bytes[:size]
 		b.Free()
 	}
+}
+
+func TestACallThatEndsWithinAMessageIsNotCalledCancelled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		c := greet(t, (&echo{ctx: ctx}).start(t), http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3})
+		c.open(1)
+		testkit.Check(t, c.WriteData(1, true, append(prefixOf(make([]byte, 10)), make([]byte, 10)...)))
+		_, end := c.outcome()
+		testkit.Equal(t, "the call's end", end, "reset INTERNAL_ERROR")
+	})
 }

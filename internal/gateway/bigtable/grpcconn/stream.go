@@ -166,7 +166,7 @@ func (s *Stream) end(head, trailers []hpack.HeaderField, succeeded bool) {
 	}
 	delete(c.streams, s.id)
 	if c.closeIfDrained(); s.torn {
-		c.putReset(s.id, http2.ErrCodeCancel)
+		c.putReset(s.id, http2.ErrCodeInternal) // Google's Node client takes CANCEL for the end of a scan.
 		return
 	}
 	if s.answered {

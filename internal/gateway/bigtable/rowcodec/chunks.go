@@ -59,6 +59,8 @@ type Writer struct {
 	timestampField [16]byte
 	timestampBytes int
 
+	repeatsKey bool // See RepeatKey.
+
 	progress, reverse bool   // See ReportProgress.
 	reached           []byte // The client knows that the scan has passed this key. It is kept only for those reports.
 }
@@ -70,6 +72,9 @@ func (w *Writer) start(send func(any) error, maxRowBytes int) {
 
 // Charge makes w charge an account, which may be nil, for the large rows that it holds.
 func (w *Writer) Charge(a *charge.Account) { w.charged.Account = a }
+
+// RepeatKey makes every response begin with its row's key, even within a row or a cell.
+func (w *Writer) RepeatKey() { w.repeatsKey = true }
 
 // ReportProgress makes w tell of keys that were scanned and not returned. It says
 // nothing of keys before the scan's ranges, which a resuming client has passed.
@@ -196,9 +201,12 @@ func (w *Writer) takeBackMark() {
 // addAnyCell takes one that may have a label, need several chunks, or not fit in the response.
 func (w *Writer) addAnyCell(c cell.Cell, parts chunkParts) error {
 	label, value := c.Label()
-	for from := 0; ; c, label, parts = (cell.Cell{}), nil, parts&withCommit {
+	for from := 0; ; c, label, parts = (cell.Cell{Row: c.Row}), nil, parts&withCommit {
 		if err := w.makeRoom(); err != nil {
 			return err
+		}
+		if w.repeatsKey && len(w.unsent) == 0 {
+			parts |= withKey
 		}
 		to := chunkEnd(value, from)
 		if c.Value, from = value[from:to], to; to == len(value) {

@@ -138,3 +138,19 @@ func TestALargeValueIsCutBetweenCharacters(t *testing.T) {
 		}
 	}
 }
+
+// B233.
+func TestEachResponseOfACutRowCanBeginWithItsKey(t *testing.T) {
+	var firsts string
+	w := writerTo(func(r *pb.ReadRowsResponse) error {
+		firsts += "<" + string(r.Chunks[0].RowKey) + ">"
+		return nil
+	})
+	w.RepeatKey()
+	testkit.Check(t, w.Cells(span(5<<20, "afx")))
+	testkit.Check(t, w.Restart())
+	testkit.Check(t, w.Cells(span(SplitRowBytes, "afx", "afy")))
+	testkit.Check(t, w.Cells(span(1, "bfx")))
+	testkit.Check(t, w.Whole(nil))
+	testkit.Equal(t, "the responses' first keys", firsts, "<a><a><a><a><b>")
+}
