@@ -48,11 +48,11 @@ func (s *gatewayLeaseState) unleased() error {
 	return nil
 }
 
-// Horizon returns a time that expiry has reached for all of some age limits, or zero if the server knows of none.
-func (s *GatewayLease) Horizon(ages []time.Duration) int64 {
+// Cutoff is that of the latest clock.Record that the server has, or else zero.
+func (s *GatewayLease) Cutoff(age time.Duration) int64 {
 	if follower := s.time.Load(); follower != nil {
 		if record, _ := follower.Record(); record != nil {
-			return record.Horizon(ages).Micros
+			return record.Cutoff(age)
 		}
 	}
 	return 0

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	api "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/local"
@@ -272,5 +273,26 @@ func TestAnHTTPAnswerThatBreaksOffCannotPassForAWholeOne(t *testing.T) {
 			t.Errorf("%s: status %d, error %v, and the last line is %.200q", format, response.StatusCode, err, last)
 		}
 		r.createTable()
+	}
+}
+
+// B249.
+func TestAMisspeltFamilyIsRefusedThoughAnotherHasCells(t *testing.T) {
+	r := newRig(t, local.Options{Servers: 1})
+	r.wantAnswer(r.ask(following, rowsPath+"/rows", rowLine("k", "v")), 200)
+	for _, path := range []string{"/rows?", "/count?", "/latest?prefix=k&"} {
+		r.wantAnswer(r.ask(following, rowsPath+path+"column=f:q&column=g:q", ""), 400, "no family")
+	}
+	r.must(r.client.AlterTable(r.ctx, rigTable, api.AddFamily("g", api.Rule{})))
+	r.wantAnswer(r.ask(following, rowsPath+"/count?column=f:q&column=g:q", ""), 200, `{"rows":1}`)
+}
+
+// B250.
+func TestHTTPRefusesACellThatAShortAgeLimitHasPassed(t *testing.T) {
+	r := newRig(t, local.Options{Servers: 1})
+	r.must(r.client.CreateTable(r.ctx, api.Schema{Name: "brief", Families: []api.Family{{Name: "f", Rule: api.Rule{MaxAge: 10 * time.Second}}}}))
+	for age, status := range map[time.Duration]int{50 * time.Second: 400, 0: 200} {
+		line := fmt.Sprintf(`{"key":"k","cells":[{"family":"f","timestamp":%q,"value":1}]}`, time.Now().Add(-age).Format(time.RFC3339))
+		r.wantAnswer(r.ask(following, "/v1/tables/brief/rows", line), status)
 	}
 }

@@ -94,7 +94,6 @@ type rowLines struct {
 	*answer
 	csv bool
 
-	rows  int64  // That are whole.
 	open  []byte // The key of the row that is not known to be whole, or empty.
 	start int    // Where its text begins.
 }
@@ -132,7 +131,7 @@ func (l *rowLines) Whole(*keys.Range) error {
 	if !l.csv {
 		l.text = append(l.text, rowtext.RowEnd...)
 	}
-	l.open, l.rows = l.open[:0], l.rows+1
+	l.open = l.open[:0]
 	return l.sendIfFull()
 }
 

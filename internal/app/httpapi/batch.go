@@ -23,7 +23,7 @@ var errTooMany = fmt.Errorf("a request may write %d cells, of %d MiB with their 
 
 // batch is the rows of a write, a line of JSON for each.
 type batch struct {
-	horizon Horizon
+	cutoff Cutoff
 
 	escaped, literal bool // \xNN is a byte; or four characters. With neither, it is refused.
 

@@ -48,13 +48,13 @@ type Mux interface {
 // ClientFor returns the client that acts for a caller, with no more rights than the caller has.
 type ClientFor func(*http.Request) (*client.Client, error)
 
-// Horizon returns a time that the cluster's expiry has reached for all of some age limits.
-type Horizon func(ages []time.Duration) int64
+// Cutoff returns the timestamp before which cells with an age limit have expired.
+type Cutoff func(age time.Duration) int64
 
 type api struct {
 	life      context.Context // Ends the writes, which outlast their requests.
 	clientFor ClientFor
-	horizon   Horizon
+	cutoff    Cutoff
 	timed     *metrics.Calls
 
 	reads, writes, requests, memory *budget.Budget
@@ -63,9 +63,9 @@ type api struct {
 }
 
 // Mount adds the API, whose writes end with ctx.
-func Mount(ctx context.Context, mux Mux, clientFor ClientFor, horizon Horizon, timed *metrics.Calls) {
+func Mount(ctx context.Context, mux Mux, clientFor ClientFor, cutoff Cutoff, timed *metrics.Calls) {
 	a := &api{
-		life: ctx, clientFor: clientFor, horizon: horizon, timed: timed,
+		life: ctx, clientFor: clientFor, cutoff: cutoff, timed: timed,
 		reads: budget.New("reads", maxReads), writes: budget.New("writes", maxWrites),
 		requests: budget.New("large requests", maxRequestBytes), memory: budget.New("reads of large rows", maxChargedBytes),
 	}

@@ -110,18 +110,12 @@ func (r *read) format(header string) (csv bool) {
 	return false
 }
 
-// explainNothing is for a read that has found nothing. It fails if that may be because the table lacks a family.
-func (r *read) explainNothing(ctx context.Context) error {
-	if len(r.families) == 0 {
-		return nil
+// check is called once all parameters have been read.
+func (r *read) check(ctx context.Context) error {
+	if err := r.done(); err != nil {
+		return err
 	}
-	table, err := r.client.Describe(ctx, r.table)
-	for i := 0; i < len(r.families) && err == nil; i++ {
-		if table.Families.Find([]byte(r.families[i])) == nil {
-			err = invalid("the table has no family %.64q: write a column as FAMILY:QUALIFIER", r.families[i])
-		}
-	}
-	return err
+	return r.client.CheckFamilies(ctx, r.table, r.families...)
 }
 
 func readRows(ctx context.Context, r *read) error {
@@ -140,25 +134,20 @@ func readRows(ctx context.Context, r *read) error {
 	}
 	query := client.Query{Ranges: keys.NewSet(rows...), Reverse: r.flag("reverse"), Limit: int64(r.number("limit")), Filter: r.filter()}
 	lines := &rowLines{answer: r.answer, csv: r.format(rowtext.CellHeader)}
-	if err := r.done(); err != nil {
+	if err := r.check(ctx); err != nil {
 		return err
 	}
-	if _, err := r.client.Table(r.table).Read(ctx, query, lines); err != nil || lines.rows > 0 {
-		return err
-	}
-	return r.explainNothing(ctx)
+	_, err := r.client.Table(r.table).Read(ctx, query, lines)
+	return err
 }
 
 func readCount(ctx context.Context, r *read) error {
 	query := client.Query{Ranges: keys.NewSet(r.rows()), Filter: r.filter()}
 	csv := r.format("rows\n")
-	if err := r.done(); err != nil {
+	if err := r.check(ctx); err != nil {
 		return err
 	}
 	rows, err := r.client.Table(r.table).Count(ctx, query)
-	if err == nil && rows == 0 {
-		err = r.explainNothing(ctx)
-	}
 	if csv {
 		r.answer.text = fmt.Appendln(r.answer.text, rows)
 	} else {
@@ -173,7 +162,7 @@ func readLatest(ctx context.Context, r *read) error {
 	if len(prefixes) == 0 {
 		r.fail("give a prefix, or several")
 	}
-	if err := r.done(); err != nil {
+	if err := r.check(ctx); err != nil {
 		return err
 	}
 	rows, err := r.client.Table(r.table).Latest(ctx, prefixes, query)
@@ -181,9 +170,6 @@ func readLatest(ctx context.Context, r *read) error {
 		if err = lines.Cells(rows[i]); err == nil {
 			err = lines.Whole(nil)
 		}
-	}
-	if err == nil && lines.rows == 0 {
-		return r.explainNothing(ctx)
 	}
 	return err
 }
@@ -201,16 +187,13 @@ func readSeries(ctx context.Context, r *read) error {
 	if r.format(rowtext.BucketHeader) {
 		appendLine = (*rowtext.Bucket).AppendCSV
 	}
-	if err := r.done(); err != nil {
+	if err := r.check(ctx); err != nil {
 		return err
 	}
 	if series.From == series.Until { // To the client, an Until of zero would mean no end.
 		query.Ranges = nil
 	}
 	buckets, notNumbers, err := r.client.Table(r.table).Series(ctx, query, series)
-	if err == nil && len(buckets) == 0 {
-		err = r.explainNothing(ctx)
-	}
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func (a *api) beginWrite(w http.ResponseWriter, r *http.Request) error {
 
 func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request) (*batch, error) {
 	p := parseParams(r.URL.RawQuery)
-	rows := &batch{escaped: p.flag("escaped"), literal: p.flag("literal"), horizon: a.horizon}
+	rows := &batch{escaped: p.flag("escaped"), literal: p.flag("literal"), cutoff: a.cutoff}
 	if rows.escaped && rows.literal {
 		p.fail("give either escaped or literal")
 	}
@@ -65,7 +65,7 @@ func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request) (*batch, 
 func (b *batch) write(ctx context.Context, deputy *client.Client, table string, callerWaits func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, maxWriteWait)
 	defer cancel()
-	if err := b.checkAges(func() (*schema.Table, error) { return deputy.Describe(ctx, table) }); err != nil {
+	if err := deputy.CheckDefinition(ctx, table, b.checkAges); err != nil {
 		return err
 	}
 	asked := time.Now()
@@ -78,26 +78,14 @@ func (b *batch) write(ctx context.Context, deputy *client.Client, table string, 
 
 // checkAges refuses a cell that has expired already, and so would be acknowledged and never read.
 // No clock can tell that: after an outage or a leap of the clocks, expiry lags behind them.
-func (b *batch) checkAges(describe func() (*schema.Table, error)) (err error) {
-	const recent = time.Minute // Such cells are not worth a look at the rules.
-	var table *schema.Table
-	var horizon int64
-	now, end := time.Now().UnixMicro(), 0
+func (b *batch) checkAges(table *schema.Table) error {
+	cutoffs, end := table.Families.Cutoffs(b.cutoff), 0
 	for row, cells := range b.entries {
 		for i := end; i < end+cells; i++ {
-			at := b.cells.Timestamp(i)
-			if at == cell.ServerTime || at > now-recent.Microseconds() {
-				continue
-			}
-			if table == nil {
-				if table, err = describe(); err != nil {
-					return err
-				}
-				horizon = b.horizon(table.Families.AppendAges(nil))
-			}
-			if f := table.Families.Find(b.cells.Family(i)); f != nil && f.Rule.Expired(0, at, horizon) {
+			at, family := b.cells.Timestamp(i), b.cells.Family(i)
+			if cutoff, known := cutoffs[string(family)]; known && at != cell.ServerTime && at < cutoff {
 				return invalid("nothing was written, because of line %d: under the age limit of family %s, a cell of %s could never be read",
-					b.lines[row], f.Name, time.UnixMicro(at).UTC().Format(time.RFC3339))
+					b.lines[row], family, time.UnixMicro(at).UTC().Format(time.RFC3339))
 			}
 		}
 		end += cells

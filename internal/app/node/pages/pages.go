@@ -4,6 +4,7 @@ package pages
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -22,6 +23,10 @@ const Health = "GET /healthz"
 
 // API begins the paths of the HTTP API. Its pages need access.Known, and bound their bodies themselves.
 const API = "/v1/"
+
+// Confirmations begins the paths by which a write goes on. Some of its rows may be written by then, so the guard refuses
+// none of them: that would say that nothing was. The path ends in a secret, and servers judge the write's own token.
+const Confirmations = API + "writes/"
 
 // rights has the pages that are not for the cluster's admins alone. Each right is needed on access.All.
 // A page that asks only for access.Known must look at access.CallerOf itself.
@@ -73,17 +78,21 @@ func (s *Site) List(w http.ResponseWriter, _ *http.Request) {
 // browser asks its user for a name and a password, of which the latter is the token.
 func (s *Site) guarded() http.Handler {
 	// A browser sends the password along even when another site makes the request.
-	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	origins := http.NewCrossOriginProtection()
+	origins.AddInsecureBypassPattern(Confirmations)
+	return origins.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, pattern := s.mux.Handler(r)
 		caller, err := s.visitor(r, pattern)
 		if isSpent(r) {
 			w.Header().Set("Connection", "close")
 		}
-		switch {
+		switch confirms := strings.HasPrefix(r.URL.Path, Confirmations); {
+		case confirms && !strings.Contains(pattern, Confirmations):
+			sendProblem(w, http.StatusBadGateway, "unknown", "this node is waiting for no such write, so its rows may or may not be written")
+		case confirms && err != nil:
+			s.mux.ServeHTTP(w, r)
 		case pattern == "" && strings.HasPrefix(r.URL.Path, API): // A 404 would tell a writer to drop its rows.
-			w.Header().Set("Content-Type", "application/json")
-			w.WriteHeader(http.StatusServiceUnavailable)
-			_, _ = fmt.Fprintln(w, `{"code":"unavailable","error":"this node is still starting, or is not a table server"}`)
+			sendProblem(w, http.StatusServiceUnavailable, "unavailable", "this node is still starting, or is not a table server")
 		case err == nil:
 			if pattern != Health { // Which is quick, and says nothing of who asks.
 				defer attend(r)()
@@ -101,6 +110,13 @@ func (s *Site) guarded() http.Handler {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	}))
+}
+
+// sendProblem answers as the HTTP API would.
+func sendProblem(w http.ResponseWriter, status int, code, text string) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(map[string]string{"code": code, "error": text}) // The visitor has gone.
 }
 
 // visitor returns who asks for a page, if they may have it.
