@@ -85,3 +85,17 @@ func TestAPageOfAnotherOriginCannotUseTheHTTPAPI(t *testing.T) {
 		t.Errorf("the table has %s rows", count)
 	}
 }
+
+// B255.
+func TestTheMeanOfOneReadingIsShownAsThatReading(t *testing.T) {
+	c := up(t, "--servers", "1")
+	c.run("table", "create", "t", "f")
+	c.run("put", "t", "a", "f:km=123456")
+	c.run("put", "t", "b", "f:bytes=12345678912")
+	b := open(t)
+	b.visit("http://" + c.node("master-1").HTTP + "/#plot?prefix=a")
+	b.until(`document.querySelector('.reading span')?.innerText === '123456'`)
+	if series := c.run("series", "t", "--column", "f:bytes", "--bucket", "1h"); strings.Count(series, "12345678912") != 3 {
+		t.Errorf("tern series printed %s", series)
+	}
+}

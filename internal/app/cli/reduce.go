@@ -114,7 +114,7 @@ func (o *output) series(buckets []tern.Bucket) {
 	if !o.json {
 		o.table("TIME\tCOUNT\tMIN\tMEAN\tMAX", len(buckets), func(i int) string {
 			b := buckets[i]
-			return fmt.Sprintf("%s\t%d\t%.15g\t%.9g\t%.15g", b.Start.Time().UTC().Format(time.RFC3339Nano), b.Count, b.Min, b.Mean, b.Max)
+			return fmt.Sprintf("%s\t%d\t%.15g\t%.15g\t%.15g", b.Start.Time().UTC().Format(time.RFC3339Nano), b.Count, b.Min, b.Mean, b.Max)
 		})
 		return
 	}

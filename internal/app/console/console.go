@@ -12,10 +12,13 @@ import (
 	"embed"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -148,4 +151,14 @@ func number(v url.Values, name string) (int64, error) {
 		return 0, nil
 	}
 	return strconv.ParseInt(v.Get(name), 10, 64)
+}
+
+// onlyParams refuses any other. One that is misspelt would widen the answer.
+func onlyParams(v url.Values, known ...string) error {
+	for name := range v {
+		if !slices.Contains(known, name) {
+			return fmt.Errorf("there is no parameter %.40q here: there are %s", name, strings.Join(known, ", "))
+		}
+	}
+	return nil
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -41,7 +39,7 @@ type plotted struct {
 	To      int64    `json:"to"`
 	Bucket  int64    `json:"bucket"`
 	Lines   []*line  `json:"lines"`
-	Unshown []string `json:"unshown"` // The numeric columns beyond maxLines.
+	Unshown []string `json:"unshown"` // The other columns that have numbers.
 	Rows    []row    `json:"rows"`    // The newest before To.
 }
 
@@ -51,7 +49,7 @@ type line struct {
 	NotNumbers int64        `json:"not_numbers"`
 }
 
-// plot ends at the newest row, or at the time "to". It takes the column that is named, or else those that hold numbers in the newest rows.
+// plot ends at the newest row, or at the time "to". It takes the column that is named, or else those that hold numbers in that stretch.
 func plot(ctx context.Context, visitor *client.Client, v url.Values) (any, error) {
 	if err := access.CallerOf(ctx).Check(access.Read, v.Get("table")); err != nil {
 		return nil, err
@@ -61,7 +59,7 @@ func plot(ctx context.Context, visitor *client.Client, v url.Values) (any, error
 	offset, badOffset := number(v, "offset")
 	held, badEncoding := reduce.NumberAt(v.Get("encoding"), int(offset))
 	span, known := spans[cmp.Or(v.Get("span"), "day")]
-	if err := errors.Join(badPrefix, badTime, badOffset, badEncoding); err != nil {
+	if err := errors.Join(onlyParams(v, "table", "prefix", "to", "span", "column", "encoding", "offset"), badPrefix, badTime, badOffset, badEncoding); err != nil {
 		return nil, errs.New(errs.Invalid, "%w", err)
 	} else if !known || to < 0 || to > cell.Forever/2000 {
 		return nil, errs.New(errs.Invalid, "that is no stretch of time that can be plotted")
@@ -79,7 +77,13 @@ func plot(ctx context.Context, visitor *client.Client, v url.Values) (any, error
 	}
 	columns := []string{v.Get("column")}
 	if columns[0] == "" {
-		columns = numericColumns(p.Rows, held)
+		columns, p.Unshown, err = numericColumns(ctx, table, rows, filter.Tree{Op: filter.TimeRange, From: 1000 * p.From, Until: 1000 * p.To}, held)
+	} else {
+		family, _, _ := strings.Cut(columns[0], ":")
+		err = visitor.CheckFamilies(ctx, v.Get("table"), family)
+	}
+	if err != nil {
+		return nil, err
 	}
 	for i, column := range columns {
 		if i < maxLines {
@@ -129,21 +133,4 @@ func newestIn(rows []row) (timestamp int64) {
 		}
 	}
 	return timestamp
-}
-
-// numericColumns returns, in order, those of which at least half the cells hold a number.
-func numericColumns(rows []row, held reduce.Number) []string {
-	votes := map[string]int{}
-	for _, r := range rows {
-		for _, c := range r.Cells {
-			value, _ := keys.Unescape(c.Value) // It has been escaped here.
-			if _, ok := held.In(value); ok {
-				votes[c.Column]++
-			} else {
-				votes[c.Column]--
-			}
-		}
-	}
-	maps.DeleteFunc(votes, func(_ string, n int) bool { return n < 0 })
-	return slices.Sorted(maps.Keys(votes))
 }

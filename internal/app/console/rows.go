@@ -68,7 +68,7 @@ func rows(ctx context.Context, visitor *client.Client, v url.Values) (any, error
 	start, badStart := keys.Unescape(v.Get("start"))
 	end, badEnd := keys.Unescape(v.Get("end"))
 	prefix, badPrefix := keys.Unescape(v.Get("prefix"))
-	if err := errors.Join(badStart, badEnd, badPrefix); err != nil {
+	if err := errors.Join(onlyParams(v, "table", "start", "end", "prefix", "as"), badStart, badEnd, badPrefix); err != nil {
 		return nil, errs.New(errs.Invalid, "%w", err)
 	}
 	return readPage(ctx, visitor.Table(v.Get("table")), client.Query{

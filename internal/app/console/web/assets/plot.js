@@ -113,7 +113,7 @@ function chart({column, points, not_numbers: notNumbers}, {from, to, bucket}, hu
     }
     const [time, , min, mean, max] = points.reduce((best, p) => Math.abs(x(p[0]) - pointed) <= Math.abs(x(best[0]) - pointed) ? p : best);
     if (pointed < Infinity) Object.assign(pen, {fillStyle: colour('faint')}).fillRect(x(time), above, 1, height - above - below);
-    fill(reading, el('small', date(time)), el('span.' + hue, figure(+mean.toPrecision(5))), el('small', `${figure(min)} to ${figure(max)}`));
+    fill(reading, el('small', date(time)), el('span.' + hue, figure(mean)), el('small', `${figure(min)} to ${figure(max)}`));
   }
   canvas.onpointermove = canvas.onpointerdown = event => paint(event.offsetX);
   canvas.onpointerleave = () => paint();
