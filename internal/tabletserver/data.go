@@ -200,6 +200,9 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 		return err
 	}
 	defer program.stop()
+	if err := tg.AwaitAbandoned(ctx, request.Table, request.Ranges); err != nil {
+		return err
+	}
 	first := request.Ranges[0].Start
 	if request.Reverse {
 		first = request.Ranges[len(request.Ranges)-1].End
@@ -263,5 +266,6 @@ func (s *server) unflushed(_ context.Context, request *wire.UnflushedRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return new(in.groups[ids.DataGroup].Unflushed(request.Table)), nil
+	tablets, err := in.groups[ids.DataGroup].Unflushed(request)
+	return &tablets, err
 }

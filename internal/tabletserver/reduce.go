@@ -79,6 +79,9 @@ func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest) (*wire
 	if err := r.prepare(charge.Of(ctx)); err != nil {
 		return nil, err
 	}
+	if err := tg.AwaitAbandoned(ctx, request.Table, request.Ranges); err != nil {
+		return nil, err
+	}
 	r.open = func(rows keys.Range) (*tabletgroup.Snapshot, error) {
 		if r.options.Reverse {
 			return tg.Snapshot(request.Table, rows.End, true)

@@ -102,6 +102,12 @@ func NewSet(ranges ...Range) Set {
 	return set
 }
 
+// Contains reports whether a key is in the set.
+func (s Set) Contains(key []byte) bool {
+	after := sort.Search(len(s), func(i int) bool { return bytes.Compare(s[i].Start, key) > 0 })
+	return after > 0 && s[after-1].Contains(key)
+}
+
 // Overlapping returns the ranges of s that have keys in r, uncut, as a subslice of s.
 func (s Set) Overlapping(r Range) Set {
 	if r.Empty() {

@@ -26,6 +26,7 @@ type Guard struct {
 	began           time.Time
 	runs            func(ids.Incarnation) bool
 	assignmentEpoch atomic.Uint64
+	cancellations   atomic.Uint64
 
 	mu        sync.Mutex // Guards the fields below.
 	cancelled map[Name]struct{}
@@ -59,6 +60,9 @@ func (g *Guard) Read() ClockSample {
 // Elapsed is the clock that terms refer to.
 func (g *Guard) Elapsed() time.Duration { return time.Since(g.began) }
 
+// Cancellations counts the attempts that have ever been cancelled.
+func (g *Guard) Cancellations() uint64 { return g.cancellations.Load() }
+
 // Arrive counts the arrival of tablets, before they serve. Check must be given the result for every write to them.
 func (g *Guard) Arrive() uint64 { return g.assignmentEpoch.Add(1) }
 
@@ -84,6 +88,7 @@ func (g *Guard) cancelRequest(names []Name, room int) error {
 			return errs.New(errs.Busy, "too many requests to this node have been given up: try again")
 		}
 		g.cancelled[n] = struct{}{}
+		g.cancellations.Add(1)
 	}
 	return nil
 }

@@ -65,6 +65,14 @@ type Validity struct {
 	Patient bool `cbor:"11,keyasint,omitempty"`
 }
 
+// EarliestEnd is the receiver's Elapsed before which the attempt's call returns only with an outcome, or after a cancellation.
+func (t *Validity) EarliestEnd() time.Duration {
+	if t.Lapses != 0 {
+		return min(t.Name.Until, t.Lapses)
+	}
+	return t.Name.Until
+}
+
 // Name tells an attempt from all others.
 type Name struct {
 	_     struct{}      `cbor:",toarray"`

@@ -33,7 +33,7 @@ const (
 	// know, or if that takes longer than ForwardWithin.
 	Forward = rpc.Method[Location, Owner]("forward")
 	// Unflushed asks a server for those of its tablets of a table that have cells in memory. The Bytes of
-	// each are about what those would take in a file.
+	// each are about what those would take in a file. It fails with errs.NotServing while one of them is being recovered.
 	Unflushed = rpc.Method[UnflushedRequest, []Location]("unflushed")
 )
 
@@ -41,7 +41,10 @@ const (
 const EtcdMembers = rpc.Method[rpc.None, []string]("store.etcd-members")
 
 // UnflushedRequest names the table.
-type UnflushedRequest struct{ Table ids.Table }
+type UnflushedRequest struct {
+	Table ids.Table
+	Owner ids.Incarnation `cbor:",omitempty"` // Unless it is zero, no other may answer.
+}
 
 // ForwardWithin is several times what a move usually pauses a tablet for.
 const ForwardWithin = 200 * time.Millisecond

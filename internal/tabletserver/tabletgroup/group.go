@@ -116,8 +116,9 @@ type Group struct {
 	trimDue     notify.Signal
 	reviews     reviewSchedule
 
-	rearranged     notify.Broadcast
-	awaitingReplay atomic.Int32 // Reads that are in AwaitReplay.
+	rearranged   notify.Broadcast
+	flights      flights
+	waitingReads atomic.Int32 // Reads that are in AwaitReplay or AwaitAbandoned.
 
 	advice     atomic.Pointer[Advice]
 	totals     atomic.Pointer[totals]

@@ -43,13 +43,19 @@ func (tg *Group) Rows(within []keys.Range) (rows []catalog.Row) {
 }
 
 // Unflushed answers wire.Unflushed.
-func (tg *Group) Unflushed(table ids.Table) (tablets []wire.Location) {
-	for _, tab := range tg.tablets(table) {
+func (tg *Group) Unflushed(request *wire.UnflushedRequest) (tablets []wire.Location, _ error) {
+	if request.Owner != 0 && request.Owner != tg.Owner.Incarnation {
+		return nil, tg.notServing()
+	}
+	for _, tab := range tg.tablets(request.Table) {
+		if tab.Replaying {
+			return nil, tg.notServing()
+		}
 		if bytes := tab.FlushedSize(); bytes > 0 {
-			tablets = append(tablets, wire.Location{Table: table, Range: tab.Keys, Bytes: bytes})
+			tablets = append(tablets, wire.Location{Table: request.Table, Range: tab.Keys, Bytes: bytes})
 		}
 	}
-	return tablets
+	return tablets, nil
 }
 
 // Flush writes the tablets' memtables to files.

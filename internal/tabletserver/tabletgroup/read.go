@@ -48,10 +48,10 @@ const (
 )
 
 const (
-	// maxReplayWait is well under the silence after which a client asks whether the server is alive.
-	maxReplayWait = 250 * time.Millisecond
-	// maxAwaitingReplay leaves most of the server's room for reads to its other tablets.
-	maxAwaitingReplay = 64
+	// maxReadWait is well under the silence after which a client asks whether the server is alive.
+	maxReadWait = 250 * time.Millisecond
+	// maxWaitingReads leaves most of the server's room for reads to its other tablets.
+	maxWaitingReads = 64
 )
 
 func (tg *Group) tabletAt(table ids.Table, key []byte, before bool) *tabletState {
@@ -64,11 +64,11 @@ func (tg *Group) tabletAt(table ids.Table, key []byte, before bool) *tabletState
 // AwaitReplay is for a read that Snapshot has refused. It waits a little, if the tablet is being recovered. A client that is
 // refused at once pauses for longer each time, and would come back long after the tablet does.
 func (tg *Group) AwaitReplay(ctx context.Context, table ids.Table, key []byte, before bool) {
-	defer tg.awaitingReplay.Add(-1)
-	if tg.awaitingReplay.Add(1) > maxAwaitingReplay {
+	defer tg.waitingReads.Add(-1)
+	if tg.waitingReads.Add(1) > maxWaitingReads {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxReplayWait)
+	ctx, cancel := context.WithTimeout(ctx, maxReadWait)
 	defer cancel()
 	for ctx.Err() == nil {
 		rearranged := tg.rearranged.Next()

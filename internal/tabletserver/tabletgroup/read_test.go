@@ -17,7 +17,7 @@ func TestAFewReadsWaitForATabletThatIsBeingRecovered(t *testing.T) {
 			tg.layout.Store(&layout{table: newRouter(tablets{{Tablet: maintenance.Tablet{Replaying: replaying}}})})
 			tg.rearranged.Raise()
 		}
-		for name, end := range map[string]func(){"the tablet serves": func() { arrange(false) }, "their time is up": func() { time.Sleep(maxReplayWait) }} {
+		for name, end := range map[string]func(){"the tablet serves": func() { arrange(false) }, "their time is up": func() { time.Sleep(maxReadWait) }} {
 			arrange(true)
 			var ended atomic.Int32
 			for range reads {
@@ -26,7 +26,7 @@ func TestAFewReadsWaitForATabletThatIsBeingRecovered(t *testing.T) {
 					ended.Add(1)
 				}()
 			}
-			if synctest.Wait(); ended.Load() != reads-maxAwaitingReplay {
+			if synctest.Wait(); ended.Load() != reads-maxWaitingReads {
 				t.Errorf("%d of %d reads did not wait", ended.Load(), reads)
 			}
 			end()

@@ -31,6 +31,7 @@ type record struct {
 	parts   []part
 	rows    []late.Row
 
+	flight    *flight       // May be nil.
 	urgent    bool          // As in wal.Contents.
 	carriage  *wal.Carriage // The same.
 	notBefore int64         // The least timestamp that it may be given: see writeTime.
@@ -54,7 +55,7 @@ func (rec *record) reset(table ids.Table, ts tablets) {
 		rec.parts[i] = part{cells: rec.parts[i].cells[:0]}
 	}
 	*rec = record{
-		table: table, urgent: rec.urgent, tablets: ts, parts: rec.parts[:0], rows: rec.rows[:0],
+		table: table, flight: rec.flight, urgent: rec.urgent, tablets: ts, parts: rec.parts[:0], rows: rec.rows[:0],
 		partOf: slices.Grow(rec.partOf[:0], len(ts))[:len(ts)],
 	}
 	clear(rec.partOf)
@@ -129,6 +130,9 @@ func (tg *Group) append(rec *record, stamp int64, now clock.Instant) ids.Positio
 		tg.Log.Weigh(int64(surplus))
 	}
 	rec.apply(pos, min(tg.Log.Durable(), pos-1), stamp, now)
+	if rec.flight != nil {
+		rec.flight.last = pos
+	}
 	elapsed := tg.Late.Elapsed()
 	for i := range rec.parts {
 		rec.parts[i].written = elapsed

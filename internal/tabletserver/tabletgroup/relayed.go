@@ -50,7 +50,7 @@ func (tg *Group) WriteShares(
 ) (refused []int, logged wire.LogMark, _ error) {
 	came := tg.Late.Elapsed()
 	w := writes.Get().(*write)
-	defer w.recycle()
+	defer tg.endWrite(w)
 	if err := w.cells.OpenWrite(delivery.Cells); err != nil || w.cells.Len() > cell.MaxMutations || w.cells.Size() > wire.MaxSharedBytes {
 		return nil, logged, errs.New(errs.Invalid, "malformed delivery: its cells are damaged, or too many")
 	}
@@ -69,6 +69,14 @@ func (tg *Group) WriteShares(
 	}
 	refuseIf(shares, func(s *share) bool { return s.validity.Name.Until > latest })
 	w.time, w.closed = tg.writeTime(), tg.closedIn(w.table)
+	w.record.flight = tg.beginFlight(w.table, w.rowKeys, func(yield func(*late.Validity) bool) {
+		var validity late.Validity
+		for i := range shares {
+			if validity = shares[i].validity.Validity(); !yield(&validity) {
+				return
+			}
+		}
+	})
 
 	var carriage *wal.Carriage
 	if delivery.Carries {

@@ -26,6 +26,7 @@ import (
 // its own record is queued. So updates of one hot row share an fsync. The price
 // is that nothing it has read may be told to anyone before Commit succeeds.
 type Txn struct {
+	flight   *flight
 	validity *late.Validity // Of the request that it serves. Nil if that has none.
 	turn     *late.Turn     // Nil unless it serves a client.
 
@@ -225,6 +226,10 @@ func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
 		}
 		defer release()
 	}
+	if len(cells) > 0 && tx.validity != nil { // A client's transaction has one row.
+		tx.flight = tg.beginFlight(tx.table, slices.Values([][]byte{cells[0].Row}), termsOf(tx.validity))
+		defer tg.endFlight(tx.flight)
+	}
 	pos, err := tx.append(ctx, cells)
 	tx.turn.Pass()
 	if err != nil && !errs.KindOf(err).Final() {
@@ -275,7 +280,7 @@ func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (pos ids.Position,
 }
 
 func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (record, error) {
-	rec := record{table: tx.table, cells: new(block.Block)}
+	rec := record{table: tx.table, flight: tx.flight, cells: new(block.Block)}
 	for len(cells) > 0 {
 		n := 1
 		for n < len(cells) && bytes.Equal(cells[n].Row, cells[0].Row) {

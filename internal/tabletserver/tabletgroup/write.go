@@ -25,7 +25,7 @@ const lockedAtOnce = 16
 // Write applies the entries of a request, and returns once they are durable.
 func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.WriteReply, error) {
 	w := writes.Get().(*write)
-	defer w.recycle()
+	defer tg.endWrite(w)
 	if err := w.cells.OpenWrite(request.Cells); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed write: %w", err)
 	}
@@ -51,6 +51,7 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	}
 	defer turn.Leave()
 	w.time, w.closed = tg.writeTime(), tg.closedIn(w.table)
+	w.record.flight = tg.beginFlight(w.table, w.rowKeys, termsOf(request.Validity))
 
 	last, err := tg.writeUnlocked(ctx, w, request.Validity, turn)
 	if err != nil {
@@ -61,6 +62,7 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 		for i := range txns {
 			txns[i] = tg.NewTxn(w.table)
 			txns[i].validity, txns[i].turn, txns[i].waiter.CallBytes = request.Validity, turn, w.cells.Size()
+			txns[i].flight = w.record.flight
 			txns[i].waiter.Fingerprint = func() uint64 { return w.fingerprint(rows[i][0]) }
 			defer txns[i].Close()
 		}
@@ -81,6 +83,22 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	reply := w.reply()
 	reply.Logged = wire.LogMark{Writer: tg.Owner.Incarnation, Position: last}
 	return reply, nil
+}
+
+func (tg *Group) endWrite(w *write) {
+	if tg.endFlight(w.record.flight) {
+		w.record.flight = nil
+		w.recycle()
+	}
+}
+
+// rowKeys yields that of each entry.
+func (w *write) rowKeys(yield func([]byte) bool) {
+	for i := range w.entries {
+		if !yield(w.cells.Row(w.entries[i].from)) {
+			return
+		}
+	}
 }
 
 // writeUnlocked logs, as one record, all the entries that need no row lock.

@@ -1,0 +1,136 @@
+package tabletgroup
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc/late"
+)
+
+// A write that has its place in the log cannot be cancelled, and is not seen until it is durable. Its caller may give it up and
+// return before that, and from then on its rows must not change. So a read of those rows waits for the write's outcome.
+
+// flight is a client's write, from before its terms are checked until it is refused or durable.
+type flight struct {
+	table ids.Table
+	rows  iter.Seq[[]byte]
+	terms iter.Seq[*late.Validity]
+
+	// The terms stand until runsOut, unless the guard has counted more cancellations.
+	runsOut       time.Duration
+	cancellations uint64
+
+	last ids.Position // Of its records, if it has any. Guarded by Group.mu.
+}
+
+type flights struct {
+	mu  sync.RWMutex // While it is held, the rows of all stay valid.
+	all map[*flight]struct{}
+}
+
+// termsOf yields those of a request, if it has any.
+func termsOf(validity *late.Validity) iter.Seq[*late.Validity] {
+	return func(yield func(*late.Validity) bool) { _ = validity != nil && yield(validity) }
+}
+
+// beginFlight begins a flight, which endFlight must end.
+func (tg *Group) beginFlight(table ids.Table, rows iter.Seq[[]byte], terms iter.Seq[*late.Validity]) *flight {
+	f := &flight{table: table, rows: rows, terms: terms, cancellations: tg.Late.Cancellations()}
+	for validity := range terms {
+		if end := validity.EarliestEnd(); f.runsOut == 0 || end < f.runsOut {
+			f.runsOut = end
+		}
+	}
+	tg.flights.mu.Lock()
+	defer tg.flights.mu.Unlock()
+	if tg.flights.all == nil {
+		tg.flights.all = map[*flight]struct{}{}
+	}
+	tg.flights.all[f] = struct{}{}
+	return f
+}
+
+// endFlight is called when a write's call ends. It reports whether the flight has ended too, so that its rows' memory may be used again.
+func (tg *Group) endFlight(f *flight) bool {
+	end := func() {
+		tg.flights.mu.Lock()
+		defer tg.flights.mu.Unlock()
+		delete(tg.flights.all, f)
+	}
+	if f == nil || f.last <= tg.Log.Durable() {
+		end()
+		return true
+	}
+	go func() {
+		if tg.Log.Wait(context.Background(), f.last) == nil { // Or else the log has ended, and only a recovery can tell.
+			end()
+		}
+	}()
+	return false
+}
+
+// AwaitAbandoned comes before a client's read. It waits for the writes to its rows whose callers may have returned without an outcome.
+func (tg *Group) AwaitAbandoned(ctx context.Context, table ids.Table, ranges []keys.Range) error {
+	abandoned := tg.abandoned(table, ranges)
+	if len(abandoned) == 0 {
+		return nil
+	}
+	var last ids.Position
+	tg.mu.Lock() // One whose terms have passed their check has its place by now.
+	for _, f := range abandoned {
+		last = max(last, f.last)
+	}
+	tg.mu.Unlock()
+	if last <= tg.Log.Durable() {
+		return nil
+	}
+	defer tg.waitingReads.Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, maxReadWait)
+	defer cancel()
+	if tg.waitingReads.Add(1) > maxWaitingReads || tg.Log.Wait(ctx, last) != nil {
+		return errs.New(errs.NotServing, "%s waits for its storage nodes to take an earlier write to these rows", tg.Owner.Name)
+	}
+	return nil
+}
+
+func (tg *Group) abandoned(table ids.Table, ranges []keys.Range) (found []*flight) {
+	now, cancellations := tg.Late.Elapsed(), tg.Late.Cancellations()
+	tg.flights.mu.RLock()
+	defer tg.flights.mu.RUnlock()
+	var rows keys.Set
+	for f := range tg.flights.all {
+		if f.table != table || now < f.runsOut && cancellations == f.cancellations || !f.givenUp(tg.Late) {
+			continue
+		}
+		if rows == nil {
+			rows = keys.NewSet(ranges...)
+		}
+		if f.touches(rows) {
+			found = append(found, f)
+		}
+	}
+	return found
+}
+
+func (f *flight) givenUp(guard *late.Guard) bool {
+	for validity := range f.terms {
+		if guard.Check(validity, 0) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *flight) touches(rows keys.Set) bool {
+	for row := range f.rows {
+		if rows.Contains(row) {
+			return true
+		}
+	}
+	return false
+}
