@@ -115,15 +115,17 @@ func (l *leader) addServers(s *wire.Status) {
 			s.Unserved++
 		}
 	}
-	s.Tablets = max(l.serverMgr.Tablets()-len(roots)+s.Unserved, 0) + l.assigner.Orphans()
-	var incoming int64
+	s.Tablets = l.assigner.Ownerless()
+	s.Unserved += max(s.Tablets, l.assigner.Opening())
 	for _, m := range l.serverMgr.All() {
-		incoming += m.Incoming.Load()
+		s.Tablets += m.DataTablets()
+		if !m.Answering() && m.Via() == nil {
+			s.Unserved += m.DataTablets()
+		}
 		if report := m.Report(); report != nil {
 			s.Servers = append(s.Servers, wire.ServerStatus{Name: m.Name, Addr: m.Addr, Load: report.Load})
 		}
 	}
-	s.Unserved += max(l.assigner.Orphans(), int(incoming))
 	slices.SortFunc(s.Servers, func(a, b wire.ServerStatus) int { return strings.Compare(a.Name, b.Name) })
 
 	if len(s.Servers) == 0 {

@@ -28,7 +28,7 @@ const (
 )
 
 func (a *Assigner) keepCatalogSpread(ctx context.Context) error {
-	if !a.Settings.Load().Automatic || a.orphans.Load() > 0 {
+	if !a.Settings.Load().Automatic || a.Orphans() > 0 {
 		return nil
 	}
 	_, err := a.spreadCatalog(ctx)

@@ -51,7 +51,7 @@ func (a *Assigner) Transfer(ctx context.Context, m Move, rows ...catalog.Row) (e
 	defer func() {
 		to.Incoming.Add(-int64(len(rows)))
 		a.letGo(outlines(rows))
-		if err != nil && !errs.Is(err, errs.Busy) || a.orphans.Load() > 0 { // They may have been counted on their way.
+		if err != nil && !errs.Is(err, errs.Busy) || a.Orphans() > 0 { // They may have been counted on their way.
 			a.Reassign()
 		}
 	}()

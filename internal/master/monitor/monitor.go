@@ -249,7 +249,7 @@ func (w *Watcher) Measure(report metrics.Report) {
 	}
 	report("tern_cluster_tables", "Tables.", float64(s.Tables))
 	report("tern_cluster_tablets", "Tablets, less the catalog's.", float64(s.Tablets))
-	report("tern_cluster_unserved_tablets", "Tablets that wait for a server, or are being recovered or moved.", float64(s.Unserved))
+	report("tern_cluster_unserved_tablets", "Tablets that wait for a server, are being recovered, or whose server is dead or silent.", float64(s.Unserved))
 	report("tern_cluster_servers", "Table servers.", float64(len(s.Servers)))
 	report("tern_cluster_repairs", "Files with a copy to be rebuilt or moved.", float64(s.Repairs))
 	report("tern_cluster_needs", "Things that tern status says need a person.", float64(len(s.Needs)))

@@ -53,6 +53,14 @@ func (m *Member) Report() *control.Report { return m.report.Load() }
 // Answering reports whether the last poll got through.
 func (m *Member) Answering() bool { return m.answering.Load() }
 
+// DataTablets counts those of its latest report, the catalog's aside.
+func (m *Member) DataTablets() int {
+	if report := m.Report(); report != nil {
+		return report.Load.Tablets - report.Load.CatalogTablets
+	}
+	return 0
+}
+
 // Stopping reports whether it wants to be relieved of its tablets.
 func (m *Member) Stopping() bool { return m.Answering() && m.Report().Leaving }
 
@@ -69,6 +77,7 @@ type Manager struct {
 	shunned  atomic.Pointer[map[string]string] // By name, how a server that has been fenced is still cut off.
 	unsealed sync.Map                          // By incarnation, the error that keeps a dead one from being sealed.
 	deaths   deaths
+	departed atomic.Int64                 // See Departed.
 	quotas   atomic.Pointer[quota.Ruling] // For the next polls.
 	unsteady atomic.Pointer[registry.Mirror[registry.Unsteady]]
 	// MissesStorage says that the leader has lately missed a running storage node, which a seal may need.
@@ -108,6 +117,9 @@ func (sm *Manager) Find(id ids.Incarnation) *Member {
 	}
 	return nil
 }
+
+// Departed sums the DataTablets of all the members that have left in this term.
+func (sm *Manager) Departed() int64 { return sm.departed.Load() }
 
 // Draining reports whether a server or a storage node is to be emptied.
 func (sm *Manager) Draining(name string) bool { return slices.Contains(sm.drains.All(), name) }
@@ -241,6 +253,7 @@ func (sm *Manager) followServers(servers *registry.Mirror[registry.Server]) {
 		sm.members.Store(&members)
 		for _, m := range previous {
 			if sm.Find(m.Incarnation) == nil {
+				sm.departed.Add(int64(m.DataTablets()))
 				m.leave()
 			}
 		}
