@@ -636,3 +636,16 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2246](2246-b246-parquet-values.md) B246: Some Parquet values were stored as something else
 - [2304](2304-b304-parquet-large-cell.md) B304: An exported cell of 80 MiB could not be imported
 - [2306](2306-b306-sound-parquet-refused.md) B306: Sound Parquet files were refused
+- [2257](2257-b257-a-negative-look-up.md) B257: a look-up of a negative number of tablets ended the server
+- [2258](2258-b258-a-list-skipped-the-checks.md) B258: shares that came as a list skipped their checks
+- [2233](2233-b233-python-repeated-a-large-row.md) B233: Google's Python client repeated a large row, or failed
+- [2234](2234-b234-refused-but-written.md) B234: HTTP said "not written" of a row that was
+- [2235](2235-b235-a-write-appeared-after-its-call.md) B235: a write appeared after its call had returned
+- [2237](2237-b237-unserved-tablets-counted-as-served.md) B237: unserved tablets counted as served
+- [2256](2256-b256-a-drain-was-called-an-outage.md) B256: a healthy drain was called an outage
+- [2249](2249-b249-a-misspelt-family-narrowed-an-answer.md) B249: a misspelt family gave fewer rows, and 200
+- [2250](2250-b250-http-took-an-expired-cell.md) B250: HTTP acknowledged a cell that had expired
+- [2253](2253-b253-samples-left-out-a-slow-server.md) B253: samples counted a slow server's rows as none
+- [2254](2254-b254-a-plot-left-out-columns.md) B254: a plot silently left out columns
+- [2255](2255-b255-a-mean-outside-its-bounds.md) B255: a mean was shown outside its own bounds
+- [2323](2323-b323-a-scan-from-node-ended-early.md) B323: a scan by Google's Node client ended early with no error
