@@ -122,6 +122,13 @@ func (c *Client) DropMark(ctx context.Context, table string) (DropMark, error) {
 	return mark, classified(err)
 }
 
+// ReserveTimestamps returns the start of a span of up to a second, at from or later, that the leading master gives to no other caller.
+// It is for writers that number the versions of a column themselves. It binds no writer that does not ask.
+func (c *Client) ReserveTimestamps(ctx context.Context, table string, from Timestamp, span time.Duration) (Timestamp, error) {
+	start, err := c.inner.ReserveTimestamps(ctx, &wire.ReserveTimestampsRequest{Name: table, From: int64(from), Micros: span.Microseconds()})
+	return Timestamp(start), classified(err)
+}
+
 // Change is a step of [Client.AlterTable].
 type Change func(*alteration)
 

@@ -649,3 +649,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2254](2254-b254-a-plot-left-out-columns.md) B254: a plot silently left out columns
 - [2255](2255-b255-a-mean-outside-its-bounds.md) B255: a mean was shown outside its own bounds
 - [2323](2323-b323-a-scan-from-node-ended-early.md) B323: a scan by Google's Node client ended early with no error
+- [2318](2318-b318-cut-xz-imported.md) B318: An xz file that was cut short was imported with success
+- [2319](2319-b319-two-exports-one-file.md) B319: Two exports wrote one file
+- [2320](2320-b320-binary-keys-merged.md) B320: Binary keys lost bytes that look like spaces
+- [2321](2321-b321-http-csv-timestamps.md) B321: Some of HTTP's CSV could not be imported
+- [2322](2322-b322-imports-overwrote-each-other.md) B322: Imports that ran side by side overwrote each other

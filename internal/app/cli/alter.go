@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -121,6 +122,8 @@ func (a *alteration) run(ctx context.Context, c *tern.Client, out *output) error
 		}
 		if !out.json {
 			out.lines(lost)
+		} else if len(lost) > 0 {
+			_, _ = fmt.Fprintln(os.Stderr, strings.Join(lost, "\n"))
 		}
 		return out.flush()
 	})

@@ -271,7 +271,7 @@ func (m *Mapper) check(fields []Field) error {
 		}
 	}
 	for i, at := range m.layout.required {
-		if len(bytes.TrimSpace(fields[at].Value)) == 0 {
+		if len(trimmed(m.required[i], fields[at].Value)) == 0 {
 			return fmt.Errorf("its %s is empty, and --key or --time needs it", m.required[i])
 		}
 	}

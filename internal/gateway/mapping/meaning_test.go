@@ -78,3 +78,14 @@ func TestBugTheManualsBoundLiesBetweenTheRightKeys(t *testing.T) {
 		}
 	}
 }
+
+// B320.
+func TestBugABinaryKeyKeepsTheBytesThatLookLikeSpaces(t *testing.T) {
+	for _, c := range []struct{ field, value string }{{"@key", "\x00\x00\x00\x09"}, {"@key", "abc "}, {"@key", " "}, {"id", "\x00\x01 "}, {"id", "\n\xff"}} {
+		m, err := New("{"+c.field+"}", "", "", Times{})
+		testkit.Check(t, err)
+		row, err := m.NewMapper().Map([]Field{{[]byte(c.field), []byte(c.value)}, {[]byte("v"), []byte("1")}}, 1)
+		testkit.Check(t, err)
+		testkit.Equal(t, "the key", string(row.Key), c.value)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	_ "time/tzdata" // A zone's name must work in a container that has no files but the program.
 
 	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // timeUnits has the nanoseconds in each.
@@ -88,7 +89,7 @@ func (t Times) ofReading(text []byte) (int64, error) {
 	whole, _, _ := strings.Cut(trimmed, ".")
 	bare := IsDigits(strings.Replace(trimmed, ".", "", 1))
 	micros, err := t.Parse(trimmed, false)
-	switch likely := micros >= firstLikelyMicros && micros <= lastLikelyMicros; {
+	switch likely := micros >= rowtext.FirstLikelyMicros && micros <= rowtext.LastLikelyMicros; {
 	case err != nil || likely:
 		return micros, err
 	case bare && t.Unit == "":
@@ -154,7 +155,7 @@ func (t Times) parseNumber(whole, fraction, unit string, asExported bool) (int64
 	}
 	if unit == "" {
 		if unit = t.Unit; unit == "" {
-			if strings.Trim(fraction, "0") != "" || NeedsUnit(int64(n)) || !asExported && n >= versionCounts && n < firstLikelyMicros {
+			if strings.Trim(fraction, "0") != "" || rowtext.NeedsUnit(int64(n)) || !asExported && n >= versionCounts && n < rowtext.FirstLikelyMicros {
 				return 0, errNoUnit
 			}
 			unit = "us"
@@ -200,26 +201,11 @@ func (t Times) parseDays(number string) (int64, error) {
 	return when.UnixMicro(), err
 }
 
-// A bare number is taken for microseconds if that gives a time from 1973 to 2286, or if it is small enough to count versions.
-const (
-	firstLikelyMicros = 1e14
-	lastLikelyMicros  = 1e16 - 1
-	versionCounts     = 10_000
-)
+// versionCounts bounds the bare numbers that are small enough to count versions, and so are microseconds.
+const versionCounts = 10_000
 
 // year10000 is the first time that would not sort in a key.
 const year10000 = 253402300800e6
-
-// NeedsUnit reports whether a bare number is doubtful even in the layouts of an export, which therefore adds the unit.
-// It may be a time in another unit, a date such as 20270108, or a spreadsheet's day from 2000 to 2049.
-func NeedsUnit(n int64) bool {
-	if n >= 1e8 {
-		return n < firstLikelyMicros || n > lastLikelyMicros
-	}
-	year, month, day := n/10000, n/100%100, n%100
-	isDate := year >= 1970 && year < 2100 && month >= 1 && month <= 12 && day >= 1 && day <= 31
-	return isDate || n >= 36_526 && n < 54_789 && n%1000 != 0
-}
 
 var (
 	// yearFirst is ISO 8601, and what databases and spreadsheets make of it. The groups are those of time.Date, AM or PM, an offset, and UTC.

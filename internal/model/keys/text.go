@@ -34,7 +34,7 @@ func Escape(raw []byte) string { return string(AppendEscaped(nil, raw, `\x`)) }
 
 // AppendEscaped is Escape into a slice, with mark in place of \x.
 func AppendEscaped(out, raw []byte, mark string) []byte {
-	isText := utf8.Valid(raw) && !bytes.ContainsFunc(raw, isBinary)
+	isText := IsText(raw)
 	for len(raw) > 0 {
 		r, size := rune(raw[0]), 1
 		if isText {
@@ -53,6 +53,9 @@ func AppendEscaped(out, raw []byte, mark string) []byte {
 	}
 	return out
 }
+
+// IsText reports whether some bytes are text throughout.
+func IsText(raw []byte) bool { return utf8.Valid(raw) && !bytes.ContainsFunc(raw, isBinary) }
 
 // isBinary reports whether r is a control character that no text has. Colours in a log begin with ESC.
 func isBinary(r rune) bool { return r < ' ' && !unicode.IsSpace(r) && r != '\x1b' }

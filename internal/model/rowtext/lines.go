@@ -48,7 +48,7 @@ func AppendCellCSV(out []byte, c *cell.Cell) []byte {
 	for _, raw := range [...][]byte{c.Row, c.Family, c.Qualifier} {
 		out = append(AppendField(out, raw), ',')
 	}
-	out = append(strconv.AppendInt(out, c.Timestamp, 10), ',')
+	out = append(AppendTimestamp(out, c.Timestamp), ',')
 	return append(AppendField(out, c.Value), '\n')
 }
 

@@ -61,6 +61,8 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Any, ID: request.(*UnflushedRequest).Table}
 	case string(Describe), string(LastDrop):
 		return Need{Right: access.Any, Table: request.(*TableName).Name}
+	case string(ReserveTimestamps):
+		return Need{Right: access.Write, Table: request.(*ReserveTimestampsRequest).Name}
 	case string(GetDirectory), string(CheckHistory), string(ListTables): // Their handlers leave out other tables.
 		return Need{Right: access.Known, Table: access.All}
 	case string(rpc.Label), string(rpc.Trace): // A label is a secret, and so its own authority.

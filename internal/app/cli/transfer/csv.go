@@ -7,8 +7,8 @@ import (
 	"strconv"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/gateway/mapping"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // cellHeader begins a CSV file that has a line for each cell.
@@ -31,9 +31,7 @@ func (l cellLines) appendRow(out []byte, row tern.Row) []byte {
 		}
 		out = append(l.appendField(out, []byte(c.Family)), l.separator)
 		out = append(l.appendField(out, c.Qualifier), l.separator)
-		if out = strconv.AppendInt(out, int64(c.Timestamp), 10); mapping.NeedsUnit(int64(c.Timestamp)) {
-			out = append(out, "us"...)
-		}
+		out = rowtext.AppendTimestamp(out, int64(c.Timestamp))
 		out = append(l.aggregates.appendValue(append(out, l.separator), &c, `\x`, l.appendField), '\n')
 	}
 	return out

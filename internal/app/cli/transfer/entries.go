@@ -101,8 +101,9 @@ type line struct {
 	key            []byte
 	row            uint64 // A hash of key, which is the same in every run.
 	mutations      []tern.Mutation
-	unstamped      []unstamped   // The cells whose timestamp the import chooses.
-	prints         []fingerprint // The others, less those that have expired.
+	unstamped      []unstamped    // The cells whose timestamp the import chooses.
+	prints         []fingerprint  // The others, less those that have expired.
+	chosen         tern.Timestamp // For unstamped, by versions.
 	cells, expired int32
 	timing         timing
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -65,24 +66,55 @@ func (ex *Export) To(ctx context.Context, out io.Writer) error {
 }
 
 // toParquetFile keeps no progress, since such a file is of no use without its footer.
-func (ex *Export) toParquetFile(ctx context.Context, path string) error {
-	file, err := os.Create(path + ".partial")
-	if err != nil {
+func (ex *Export) toParquetFile(ctx context.Context, file *os.File, path string) error {
+	if err := file.Truncate(0); err != nil {
 		return err
 	}
-	if err := cmp.Or(ex.To(ctx, file), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+	if err := cmp.Or(ex.To(ctx, file), file.Sync()); err != nil {
+		return errors.Join(err, file.Truncate(0))
 	}
 	return atomicfile.Rename(file.Name(), path)
 }
 
+// lockPartial opens the file that an export writes, and keeps other exports from it until it is closed.
+func lockPartial(path string) (*os.File, error) {
+	file, err := os.OpenFile(path+".partial", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	// Any other error means that the file system has no locks. If the name has gone, the last holder has just finished.
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) || !hasItsName(file) {
+		return nil, errors.Join(fmt.Errorf("another export is writing %s: let it finish, or end it first", file.Name()), file.Close())
+	}
+	return file, nil
+}
+
+func hasItsName(file *os.File) bool {
+	opened, err := file.Stat()
+	named, nameErr := os.Stat(file.Name())
+	return err == nil && nameErr == nil && os.SameFile(opened, named)
+}
+
+// closePartial removes a file that has got nothing. All that counts has been synced.
+func closePartial(file *os.File) {
+	if info, err := file.Stat(); err == nil && info.Size() == 0 && hasItsName(file) {
+		_ = os.Remove(file.Name())
+	}
+	_ = file.Close()
+}
+
 // ToFile makes a file, which gets its name only once it is whole.
 func (ex *Export) ToFile(ctx context.Context, path string) error {
+	file, err := lockPartial(path)
+	if err != nil {
+		return err
+	}
+	defer closePartial(file)
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s is there already: delete it, or name another file", path)
 	}
 	if ex.Format == Parquet {
-		return ex.toParquetFile(ctx, path)
+		return ex.toParquetFile(ctx, file, path)
 	}
 	earlier, err := ex.load(ctx, ex.fresh())
 	if err != nil {
@@ -93,11 +125,6 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path+".partial", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }() // All that counts has been synced.
 	if info, err := file.Stat(); err != nil || info.Size() < earlier.Bytes {
 		return cmp.Or(err, fmt.Errorf("%s is shorter than the earlier run left it: delete %s to start afresh", file.Name(), ex.ProgressFile))
 	}

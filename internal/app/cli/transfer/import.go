@@ -203,7 +203,8 @@ func (im *Import) surviving(ctx context.Context, earlier checkpoint) (checkpoint
 		return earlier, fmt.Errorf("%s: %s; to start afresh, delete that file", im.ProgressFile, why)
 	}
 	im.OnNote(why + ": every line is written again")
-	return checkpoint{Version: earlier.Version, Job: earlier.Job, TableID: earlier.TableID, Timestamp: earlier.Timestamp, Drops: drops}, nil
+	earlier.Bytes, earlier.CRC, earlier.Cells, earlier.BadLines, earlier.Expired, earlier.Drops = 0, 0, 0, 0, 0, drops
+	return earlier, nil
 }
 
 // watchRetries returns a context under which OnPushback is called, and the last failure that was retried is kept.
@@ -398,8 +399,11 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writer
 				return err
 			}
 			recent.separateAll(&c.entries, now, !passed)
+			err = im.reserve(ctx, &saved, recent.highest)
+			now.Reserved = saved.Reserved
+			c.restamp(now.Reserved)
 			if passed {
-				err = im.saveStamps(&saved, read.stamps.take(c))
+				err = cmp.Or(err, im.saveStamps(&saved, read.stamps.take(c)))
 				now.Expired = im.Expired.Add(expired)
 				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(cells), im.BadLines.Load()
 			}

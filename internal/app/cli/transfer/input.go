@@ -15,7 +15,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-	"github.com/ulikunitz/xz"
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -24,7 +23,7 @@ var decompressors = map[string]func(io.Reader) (io.Reader, error){
 	".gz":  func(in io.Reader) (io.Reader, error) { return gzip.NewReader(in) },
 	".zst": func(in io.Reader) (io.Reader, error) { return zstd.NewReader(in, zstd.WithDecoderConcurrency(1)) },
 	".bz2": func(in io.Reader) (io.Reader, error) { return bzip2.NewReader(in), nil },
-	".xz":  func(in io.Reader) (io.Reader, error) { return xz.NewReader(in) },
+	".xz":  newXZReader,
 }
 
 // CutCompression parts a file's name from the ending, if any, that says how it is compressed.

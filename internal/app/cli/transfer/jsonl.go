@@ -12,6 +12,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/gateway/mapping"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // A row goes on in another line at either limit. They keep a line within what one
@@ -30,7 +31,7 @@ func (a aggregates) appendJSON(out []byte, row tern.Row) []byte {
 			out = append(append(out, `{"family":"`...), c.Family...)
 			out = appendString(append(out, `","qualifier":"`...), c.Qualifier)
 			out = strconv.AppendInt(append(out, `","timestamp":`...), int64(c.Timestamp), 10)
-			if mapping.NeedsUnit(int64(c.Timestamp)) {
+			if rowtext.NeedsUnit(int64(c.Timestamp)) {
 				out = append(out, `,"unit":"us"`...)
 			}
 			out = append(a.appendValue(append(out, `,"value":"`...), c, `\\x`, appendString), `"},`...)

@@ -13,6 +13,8 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/gateway/mapping"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // meaning is a file, the flags of its import, the values that this stores, and a part of what it says.
@@ -149,4 +151,13 @@ func TestBugAnExportHasNoFormulaAndItsSumsComeBack(t *testing.T) {
 		testkit.Check(t, r.importFile(im, "in", []byte(r.exportText(from, 1))))
 		testkit.Equal(t, "the copy", fmt.Sprint(r.cells(im.Table)), fmt.Sprint(r.cells("from")))
 	}
+}
+
+// B321.
+func TestBugHTTPsCSVIsReadBackWithAnyTimestamp(t *testing.T) {
+	text := []byte(rowtext.CellHeader)
+	for _, micros := range []int64{1_799_398_800_000, 20_270_108, 45_123} {
+		text = rowtext.AppendCellCSV(text, &cell.Cell{Row: []byte("k"), Family: []byte("f"), Timestamp: micros, Value: []byte("v")})
+	}
+	newRig(t).checkMeanings(meaning{text: string(text), values: "v|v|v"})
 }

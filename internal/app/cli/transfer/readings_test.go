@@ -217,3 +217,21 @@ func TestAnExportToParquetComesBackWholeOrIsCalledDamaged(t *testing.T) {
 		t.Error("no flipped bit was found")
 	}
 }
+
+// B318.
+func TestBugAnXZFileThatIsCutAnywhereIsDamaged(t *testing.T) {
+	var packed bytes.Buffer
+	w, err := xz.WriterConfig{BlockSize: 40, DictCap: 4096}.NewWriter(&packed)
+	testkit.Check(t, err)
+	_, err = io.WriteString(w, cleanReadings)
+	testkit.Check(t, errors.Join(err, w.Close()))
+	for n := range packed.Len() {
+		if text, err := io.ReadAll(decompress(bytes.NewReader(packed.Bytes()[:n]), ".xz")); err == nil {
+			t.Errorf("%d of %d bytes gave %q", n, packed.Len(), text)
+		}
+	}
+	packed.Write(make([]byte, 16))
+	text, err := io.ReadAll(decompress(&packed, ".xz"))
+	testkit.Check(t, err)
+	testkit.Equal(t, "a padded file's text", string(text), cleanReadings)
+}

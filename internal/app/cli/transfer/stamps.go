@@ -140,10 +140,7 @@ func (v *versions) separate(e *entries, l *line) {
 		}
 	}
 	v.latest[l.row], v.highest = next, max(v.highest, next.timestamp)
-	for i := 0; i < len(l.unstamped) && next.timestamp != e.timestamp; i++ {
-		u := &l.unstamped[i]
-		u.appendTo(l.mutations[:u.at], next.timestamp) // In place.
-	}
+	l.chosen = next.timestamp
 }
 
 // unsavedStamps has the stamps of the last chunks that were read. They are saved together, since each save waits for a sync.

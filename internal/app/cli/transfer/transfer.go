@@ -67,6 +67,7 @@ type checkpoint struct {
 	Expired   int64          `json:"expired,omitzero"`   // Of Cells.
 	Timestamp tern.Timestamp `json:"timestamp,omitzero"` // For cells that have none.
 	Stamps    []stamp        `json:"stamps,omitempty"`   // In its place, for the lines of a stream after Bytes that may have been written.
+	Reserved  []reservation  `json:"reserved,omitempty"` // Each is saved before it is used.
 
 	// Of an export.
 	Left []keys.Range `json:"left,omitempty"`
