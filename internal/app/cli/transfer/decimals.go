@@ -34,8 +34,8 @@ func (e *entries) readNumber(field, value []byte, d dialect, isName bool) ([]byt
 	switch {
 	case e.decimal == "" && hasComma && (d.separator != ',' || !isName):
 		e.line.marks.comma = true
-		return nil, fmt.Errorf("its %s, %s, may have a decimal comma: give --decimal comma to store it with a point, or --decimal point to store it as it is",
-			field, text)
+		return nil, fmt.Errorf("its %s, %s, may have a decimal comma: give --decimal comma to store it with a point, or --decimal point to store it as it is. "+
+			"If commas set thousands apart, save the file without them", field, text)
 	case e.decimal == "":
 		if d.separator != ',' && !isName {
 			e.line.marks.notePoint(text)
