@@ -216,6 +216,12 @@ func (t *Table) CheckAndMutate(ctx context.Context, row []byte, check Filter, th
 	return matched, classifiedWrite(err)
 }
 
+// PutIfAbsent atomically applies each [Put] whose column has no version with its timestamp, which must not be [ServerTime].
+// It does not tell what it found, so it needs no right to read.
+func (t *Table) PutIfAbsent(ctx context.Context, row []byte, puts ...Mutation) error {
+	return classifiedWrite(t.inner.PutIfAbsent(ctx, row, cellsOf(puts)))
+}
+
 func cellsOf(mutations []Mutation) []cell.Cell {
 	cells := make([]cell.Cell, len(mutations))
 	for i := range mutations {

@@ -654,3 +654,17 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2320](2320-b320-binary-keys-merged.md) B320: Binary keys lost bytes that look like spaces
 - [2321](2321-b321-http-csv-timestamps.md) B321: Some of HTTP's CSV could not be imported
 - [2322](2322-b322-imports-overwrote-each-other.md) B322: Imports that ran side by side overwrote each other
+- [2219](2219-b219-offsets-of-a-remade-topic.md) B219: Old offsets skipped most of a topic that was made again
+- [2220](2220-b220-a-partitions-former-owner.md) B220: A partition's former owner wrote over its new owner
+- [2221](2221-b221-a-woken-bridge.md) B221: A frozen bridge woke, and undid its successor's corrections
+- [2222](2222-b222-a-further-filter.md) B222: A further filter stranded the queued messages
+- [2223](2223-b223-retained-messages.md) B223: Retained messages replaced later ones
+- [2224](2224-b224-two-bridges-one-session.md) B224: Two bridges fought for one session
+- [2225](2225-b225-a-standby-that-is-behind.md) B225: A standby undid deletes and corrections
+- [2226](2226-b226-a-replays-order.md) B226: A replay let an older value win
+- [2267](2267-b267-a-backlogs-memory.md) B267: A backlog took a bridge past its memory
+- [2270](2270-b270-dead-letters-never-expired.md) B270: Dead letters kept expired readings for good
+- [2285](2285-b285-expired-messages-stopped-a-bridge.md) B285: Expired readings stopped a bridge at every start
+- [2286](2286-b286-a-remade-topic-was-never-read.md) B286: A remade topic was never read, and a new partition only late
+- [2287](2287-b287-a-slow-or-large-fetch.md) B287: A slow or large fetch was repeated for ever
+- [2288](2288-b288-a-removed-filter.md) B288: A filter that was removed still wrote rows

@@ -34,7 +34,13 @@ type callerKey struct{}
 // WithCaller returns a context for a gateway's write, whose caller has just answered a question that was asked at some time. The write
 // then undoes none that was made after the caller gave up, heard or not. callerWaits asks again. Its errors are refusals.
 func WithCaller(ctx context.Context, asked time.Time, callerWaits func(context.Context) error) context.Context {
-	c := &caller{ctx: ctx, waits: callerWaits, id: rand.Uint64() | 1, came: asked, asked: asked, answered: time.Now()}
+	return WithSender(ctx, rand.Uint64()|1, asked, callerWaits)
+}
+
+// WithSender is WithCaller for a caller that has one context after another.
+// They have the same random sender, so that its own writes do not refuse its later ones.
+func WithSender(ctx context.Context, sender uint64, asked time.Time, callerWaits func(context.Context) error) context.Context {
+	c := &caller{ctx: ctx, waits: callerWaits, id: sender, came: asked, asked: asked, answered: time.Now()}
 	return context.WithValue(ctx, callerKey{}, c)
 }
 
@@ -98,7 +104,7 @@ func (c *caller) firstAsked() time.Time {
 type callerSet []*caller
 
 func (b *callerSet) add(c *caller) {
-	if c != nil {
+	if c != nil && (len(*b) != 1 || (*b)[0] != c) {
 		*b = append(*b, c)
 	}
 }

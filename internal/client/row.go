@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/model/cell"
@@ -41,6 +42,19 @@ func (t *Table) Modify(ctx context.Context, row []byte, steps []wire.Step) ([]ce
 	}
 	t.client.directory.Wrote(reply.Logged)
 	return reply.Cells, nil
+}
+
+// PutIfAbsent applies each put whose column has no version with its timestamp.
+func (t *Table) PutIfAbsent(ctx context.Context, row []byte, puts []cell.Cell) error {
+	logged, err := toOwner(ctx, t, row, wire.PutIfAbsent, func(id ids.Table) *wire.PutIfAbsentRequest {
+		return &wire.PutIfAbsentRequest{Table: id, Row: row, Puts: puts}
+	})
+	if errs.Is(err, errs.Unimplemented) {
+		return errs.New(errs.Busy, "the row's server is too old to put a cell only if it is absent: upgrade the cluster")
+	} else if err == nil {
+		t.client.directory.Wrote(*logged)
+	}
+	return err
 }
 
 // toOwner sends a change to the owner of a row, at most once with effect.

@@ -39,6 +39,7 @@ func (s *server) handleData(calls *rpc.Server) {
 	wire.Write.Handle(calls, s.meteredWrite)
 	wire.CheckAndMutate.Handle(calls, s.checkAndMutate)
 	wire.Modify.Handle(calls, s.modify)
+	wire.PutIfAbsent.Handle(calls, s.putIfAbsent)
 	wire.Read.Handle(calls, s.read)
 	wire.Reduce.Handle(calls, s.reduce)
 	wire.Forward.Handle(calls, s.gone.forward)
@@ -46,9 +47,10 @@ func (s *server) handleData(calls *rpc.Server) {
 	wire.ReadBackup.Handle(calls, s.readBackup)
 	calls.Limit(maxBackupReads, "reads of backups", string(wire.ReadBackup))
 	calls.Limit(maxReads, "reads", string(wire.Read), string(wire.Reduce))
-	calls.Limit(maxReads, "updates", string(wire.CheckAndMutate), string(wire.Modify))
-	calls.Charge(string(wire.Read), string(wire.Reduce), string(wire.ReadBackup), string(wire.CheckAndMutate), string(wire.Modify), string(wire.Write))
-	calls.Supervise(superviseAfter, string(wire.Read), string(wire.Reduce), string(wire.ReadBackup), string(wire.CheckAndMutate), string(wire.Modify))
+	updates := []string{string(wire.CheckAndMutate), string(wire.Modify), string(wire.PutIfAbsent)}
+	calls.Limit(maxReads, "updates", updates...)
+	calls.Charge(append(updates, string(wire.Read), string(wire.Reduce), string(wire.ReadBackup), string(wire.Write))...)
+	calls.Supervise(superviseAfter, append(updates, string(wire.Read), string(wire.Reduce), string(wire.ReadBackup))...)
 }
 
 // dataGroup keeps clients out of the catalog.
@@ -128,6 +130,26 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 		reply.Cells[i].Row = nil // The caller knows it, and it may be long.
 	}
 	return reply, err
+}
+
+func (s *server) putIfAbsent(ctx context.Context, request *wire.PutIfAbsentRequest) (*wire.LogMark, error) {
+	wanted, err := update.BoundsOfPuts(request.Puts)
+	if err != nil {
+		return nil, err
+	}
+	ctx, logged := s.files.WithBucketLimit(ctx), new(wire.LogMark)
+	fingerprint := fingerprintOf(request.Puts)
+	return logged, s.updateRow(ctx, request.Table, request.Row, request.Validity, fingerprint, logged, func(row tabletgroup.Row) ([]cell.Cell, error) {
+		for i := range request.Puts {
+			request.Puts[i].Row = request.Row
+			if err := row.Families().Check(&request.Puts[i]); err != nil {
+				return nil, err
+			}
+		}
+		cells := row.Cells(ctx, wanted)
+		defer cells.Close()
+		return update.Absent(cells, request.Puts)
+	})
 }
 
 func fingerprintOf(parts ...any) rowlock.Fingerprint {

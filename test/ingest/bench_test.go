@@ -112,7 +112,7 @@ func BenchmarkMQTTFlood(b *testing.B) {
 	})
 	b.Run("discard", func(b *testing.B) {
 		mosquitto, r := startMosquitto(b, *brokerCores, ""), &rig{TB: b}
-		source, err := mqtt.Open(b.Context(), mqtt.Options{Addr: mosquitto.addr, Filters: []string{"fleet/+"}, ClientID: "discard", Log: slog.New(slog.DiscardHandler)})
+		source, err := mqtt.Open(b.Context(), mqtt.Options{Addr: mosquitto.addr, Filters: []string{"fleet/+"}, Log: slog.New(slog.DiscardHandler)})
 		testkit.Check(b, err)
 		defer source.Close()
 		var subscriber errgroup.Group

@@ -153,7 +153,9 @@ func (m *mqttBroker) command() string {
 }
 
 // publisher has a connection of its own, which it makes again after a failure. It publishes at QoS 1, to fleet/DEVICE.
-func (m *mqttBroker) publisher() publisher {
+func (m *mqttBroker) publisher() publisher { return m.publisherTo("fleet/", false) }
+
+func (m *mqttBroker) publisherTo(prefix string, retain bool) publisher {
 	var conn net.Conn
 	var in *bufio.Reader
 	hangUp := func() {
@@ -172,7 +174,7 @@ func (m *mqttBroker) publisher() publisher {
 			_, _ = (&packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, CleanStart: true}).WriteTo(&out)
 		}
 		for i, m := range messages {
-			_, _ = (&packets.Publish{Topic: "fleet/" + m.device, Payload: m.value, QoS: 1, PacketID: uint16(i + 1)}).WriteTo(&out)
+			_, _ = (&packets.Publish{Topic: prefix + m.device, Retain: retain, Payload: m.value, QoS: 1, PacketID: uint16(i + 1)}).WriteTo(&out)
 		}
 		_, err = conn.Write(out.Bytes())
 		for left := len(messages); left > 0 && err == nil; {

@@ -14,9 +14,11 @@ import (
 	"github.com/terntables/tern"
 )
 
-// This file publishes readings to mosquitto through the faults. Two bridges share them, and each is killed about twice a minute.
-// Every reading is published as a draft, and then with its final value.
-const bridgedTable = "bridged"
+// This file publishes readings to mosquitto through the faults. Every reading is published as a draft, and then with its final value.
+
+// bridgedTables says how many bridges write the readings to each table. A standby could hide a loss, so one has none.
+// Each is killed about twice a minute.
+var bridgedTables = map[string]int{"bridged": 2, "bridged-alone": 1}
 
 // startBridges returns a function that stops publishing, and demands every reading that the broker confirmed.
 func startBridges() (finish func()) {
@@ -25,18 +27,20 @@ func startBridges() (finish func()) {
 	}
 	sh(`cd %s; printf 'listener 1883 127.0.0.1\nallow_anonymous true\nmax_queued_messages 0\nset_tcp_nodelay true\n' >mosquitto.conf
 		mosquitto -c mosquitto.conf >%s/broker.log 2>&1 &`, *work, *outDir)
-	must(85, "table", "create", bridgedTable, "r", "--cut", "truck-2", "--cut", "truck-4", "--cut", "truck-6")
 	bridging, stopBridges := context.WithCancel(context.Background())
 	publishing, stopPublisher := context.WithCancel(context.Background())
 	var supervisors, publisher sync.WaitGroup
-	for _, share := range []int{1, 2} {
-		path := filepath.Join(*outDir, fmt.Sprint("bridge-", share, ".log"))
-		supervisors.Go(func() { superviseBridge(bridging, share, path) })
-		if !within(time.Minute, func() bool {
-			said, _ := os.ReadFile(path)
-			return strings.Contains(string(said), "writing what arrives")
-		}) {
-			giveUp("a bridge has not started: see %s", path)
+	for table, shares := range bridgedTables {
+		must(85, "table", "create", table, "r", "--cut", "truck-2", "--cut", "truck-4", "--cut", "truck-6")
+		for share := 1; share <= shares; share++ {
+			path := filepath.Join(*outDir, fmt.Sprint("bridge-", share, "-", table, ".log"))
+			supervisors.Go(func() { superviseBridge(bridging, table, share, path) })
+			if !within(time.Minute, func() bool {
+				said, _ := os.ReadFile(path)
+				return strings.Contains(string(said), "writing what arrives")
+			}) {
+				giveUp("a bridge has not started: see %s", path)
+			}
 		}
 	}
 	published := map[string]bool{}
@@ -48,9 +52,11 @@ func startBridges() (finish func()) {
 	return func() {
 		stopPublisher()
 		publisher.Wait()
-		var err error
-		if !within(time.Minute, func() bool { err = auditBridged(published); return err == nil }) {
-			broken(85, "a minute after the last message: %v", err)
+		for table := range bridgedTables {
+			var err error
+			if !within(time.Minute, func() bool { err = auditBridged(table, published); return err == nil }) {
+				broken(85, "in table %s, a minute after the last message: %v", table, err)
+			}
 		}
 		count("audits of the bridges' table", 85)
 		stopBridges()
@@ -58,7 +64,7 @@ func startBridges() (finish func()) {
 	}
 }
 
-func superviseBridge(running context.Context, share int, path string) {
+func superviseBridge(running context.Context, table string, share int, path string) {
 	out, err := os.Create(path)
 	if err != nil {
 		giveUp("%v", err)
@@ -66,11 +72,11 @@ func superviseBridge(running context.Context, share int, path string) {
 	defer func() { _ = out.Close() }()
 	for rest(running, time.Second) {
 		life, cancel := context.WithTimeout(running, 5*time.Second+rand.N(50*time.Second))
-		cmd := exec.CommandContext(life, filepath.Join(*work, "tern"), "ingest", "mqtt", bridgedTable, "--broker", "tcp://127.0.0.1:1883",
+		cmd := exec.CommandContext(life, filepath.Join(*work, "tern"), "ingest", "mqtt", table, "--broker", "tcp://127.0.0.1:1883",
 			"--topic", "fleet/{device}", "--key", "{device}#{id:text}", "--time", "time", "--time-unit", "ms", "--share", fmt.Sprint(share, "/2"))
 		cmd.Env = append(operatorsEnvironment(), "TERN_MASTERS="+joined(nodes[1:5], (*node).addr))
 		cmd.Stdout, cmd.Stderr = out, out
-		record("bridge ended", []any{share, text(cmd.Run())}) // One that starts in an outage may give up.
+		record("bridge ended", []any{table, share, text(cmd.Run())}) // One that starts in an outage may give up.
 		count("starts of bridges")
 		cancel()
 	}
@@ -90,11 +96,11 @@ func publishReadings(published map[string]bool) {
 	count("batches of 20 readings published")
 }
 
-func auditBridged(published map[string]bool) error {
+func auditBridged(table string, published map[string]bool) error {
 	ctx, cancel := limited(patience)
 	defer cancel()
 	saw := map[string][]string{}
-	for row, err := range anyClient().Table(bridgedTable).Scan(ctx, tern.All()) {
+	for row, err := range anyClient().Table(table).Scan(ctx, tern.All()) {
 		if err != nil {
 			return err
 		}

@@ -109,7 +109,7 @@ from their start. Bridges with the same flags share the partitions.
 		if k.Username != "" && k.Password == "" && passwordErr == nil {
 			passwordErr = errors.New("--username needs --password-file, or $" + brokerPasswordVariable)
 		}
-		return o, func(ctx context.Context, name string) (subscription, error) {
+		return o, func(ctx context.Context, _ *bridge.Bridge, name string) (subscription, error) {
 			if name != "" {
 				k.Group = cmp.Or(*group, name)
 				o.Log.Info("joining a consumer group", "group", k.Group)
@@ -150,16 +150,20 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 			err = errors.New("only Kafka's messages have @key and @time: name fields of the JSON, or levels of the topic")
 		}
 		ending, shareErr := shareEnding(*share)
-		return o, func(ctx context.Context, name string) (subscription, error) {
+		return o, func(ctx context.Context, b *bridge.Bridge, name string) (subscription, error) {
 			for _, topic := range o.Topics {
 				m.Filters = append(m.Filters, topic.Filter)
 			}
+			var err error
 			switch m.Log = o.Log; {
 			case name == "": // A dry run has no session.
 			case *clientID != "":
-				m.ClientID = *clientID + ending
+				m.Session, err = b.OpenSession(ctx, m.Addr, *clientID+ending, true)
 			default:
-				m.ClientID = name + "-" + digest(append([]string{*share}, m.Filters...)...)
+				m.Session, err = b.OpenSession(ctx, m.Addr, name+"-"+digest(append([]string{*share}, m.Filters...)...), false)
+			}
+			if err != nil {
+				return nil, err
 			}
 			return mqtt.Open(ctx, m)
 		}, errors.Join(err, shareErr, brokerErr)

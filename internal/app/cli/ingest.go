@@ -75,13 +75,13 @@ func (f *bridgeFlags) parse(table string, filters []string) (bridge.Options, err
 
 // subscription is the source of a bridge that stays.
 type subscription interface {
-	bridge.Source
+	bridge.Subscription
 	Report(metrics.Report)
 	Close()
 }
 
 // subscribe opens a subscription. The name is its default one at the broker. If that is empty, it must leave no trace there.
-type subscribe func(ctx context.Context, name string) (subscription, error)
+type subscribe func(ctx context.Context, b *bridge.Bridge, name string) (subscription, error)
 
 // bridgeCommand completes cmd as one that runs a bridge.
 func (a *app) bridgeCommand(cmd *cobra.Command, f *bridgeFlags, parse func(table string) (bridge.Options, subscribe, error)) *cobra.Command {
@@ -97,7 +97,7 @@ func (a *app) bridgeCommand(cmd *cobra.Command, f *bridgeFlags, parse func(table
 			if !f.dryRun {
 				return runBridge(ctx, b, open, *metricsAddr, out)
 			}
-			from, err := open(ctx, "")
+			from, err := open(ctx, b, "")
 			if err != nil {
 				return err
 			}
@@ -134,7 +134,7 @@ func runBridge(ctx context.Context, b *bridge.Bridge, open subscribe, metricsAdd
 	if err != nil {
 		return err
 	}
-	from, err := open(ctx, "tern-"+b.Table+"-"+digest(cluster))
+	from, err := open(ctx, b, "tern-"+b.Table+"-"+digest(cluster))
 	if err != nil {
 		return err
 	}
@@ -180,12 +180,14 @@ func (a *app) replayCommand() *cobra.Command {
 		Short: "Write the messages that a bridge has set aside",
 		Long: `Map the messages in TABLE-dead-letters again, by flags that may differ from the bridge's.
 
-Each that is now good is written to TABLE, and then deleted from the dead letters.
-The others stay, with their new reasons, and the exit code is then 1.`,
+Each that is now good is written to TABLE, and then deleted from the dead letters. Of several with
+one key and time, the last to arrive wins. None replaces another value that TABLE has there,
+which may be newer. The others stay, with their new reasons, and the exit code is then 1.`,
 		Example: `  tern ingest replay readings --key '{device}#{time}' --time-zone UTC`,
 	}
 	f := addBridge(cmd)
 	cmd.Flag("max-bad").Hidden = true // It looks at every letter.
+	overwrite := cmd.Flags().Bool("overwrite", false, "replace the values that TABLE has at a message's key and time")
 	topics := cmd.Flags().StringArray("topic", nil, "the MQTT bridge's `FILTER`, if that names levels, as 'fleet/{device}' does")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		o, err := f.parse(args[0], *topics)
@@ -198,7 +200,7 @@ The others stay, with their new reasons, and the exit code is then 1.`,
 			if f.dryRun {
 				return previewBridge(ctx, b, b.Letters(), out)
 			}
-			err = b.Replay(ctx)
+			err = b.Replay(ctx, *overwrite)
 			if reportBridge(b, out); err == nil && b.Bad.Load()+b.Expired.Load() > 0 {
 				err = fmt.Errorf("some messages still cannot be written: 'tern scan %s' says why", b.DeadLetters)
 			}

@@ -2,11 +2,8 @@
 // or once it has been set aside as a dead letter. Key and timestamp come from the message alone, so one that
 // is delivered again overwrites itself. The packages inside it are the brokers. See docs/using/ingest.md.
 //
-// A batch of messages passes through three stages, and many batches are under way at once:
-//
-//	decode  maps its messages to rows, in a goroutine of its own
-//	lane    writes the rows whose keys hash to it, one write at a time, so those of one key stay in order
-//	settle  sets its bad messages aside and acknowledges it, in the order of arrival
+// Batches are received and decoded ahead. Then they are written in rounds, one at a time: a round takes all that has
+// been decoded, writes its rows behind a fence, sets its bad messages aside, and acknowledges it.
 package bridge
 
 import (
@@ -35,10 +32,13 @@ const (
 	// BatchBytes ends a batch of large messages sooner.
 	BatchBytes = 1 << 20
 	// heldBytes bounds the messages that have been received and not acknowledged. Each counts for messageOverheadBytes
-	// more than its own, which is about what its row takes.
+	// more than its own, which is about what it takes to keep track of it.
 	heldBytes            = 64 << 20
 	messageOverheadBytes = 512
 	heldBatches          = 4096
+	// decodingBatches are decoded at once. A round takes up to roundFlights, and as many wait for the next.
+	decodingBatches = 8
+	roundFlights    = 16
 
 	// StopGrace is how long a bridge that is told to stop goes on writing what it holds. Docker kills a process after 10 s.
 	StopGrace = 5 * time.Second
@@ -52,13 +52,22 @@ const (
 type Message struct {
 	Topic string
 	Value []byte
-	// The fields below are Kafka's. MQTT leaves them zero.
+
+	// These are Kafka's.
 	Key       []byte
 	Time      time.Time
 	Partition int32
 	Offset    int64
+	Tenure    *Tenure
 
-	letter []byte // The key of the dead letter that it was read from, if it was.
+	// Retained says that MQTT's broker has kept the message from earlier, so that any other may be newer.
+	Retained bool
+	// Filtered says that the message is wanted only if one of Options.Topics matches it.
+	Filtered bool
+
+	// The key and the timestamp of the dead letter that it was read from, if it was.
+	letter   []byte
+	setAside tern.Timestamp
 }
 
 // Batch is some messages, in the order of their delivery.
@@ -68,10 +77,18 @@ type Batch struct {
 	Ack func()
 }
 
-// Source is a subscription to a broker.
+// Source delivers messages.
 type Source interface {
 	// Receive waits for messages, also while the broker is down. Any error ends the bridge, and io.EOF does so in order.
 	Receive(context.Context) (Batch, error)
+}
+
+// Subscription is a Source whose broker may give its messages to a successor.
+type Subscription interface {
+	Source
+	// Confirm returns nil once it is sure that no successor had begun to write when it was called, except for the
+	// tenures that have ended when it returns. It waits while it cannot tell. Any error but ErrAgain ends the bridge.
+	Confirm(context.Context) error
 }
 
 // Options say where messages go.
@@ -94,10 +111,18 @@ type Bridge struct {
 	Written, Bad, Expired atomic.Int64
 
 	family   string
+	rule     tern.Rule // The family's.
+	maxBytes int64     // The table's size limit.
 	expiry   *mapping.Expiry
 	decoders sync.Pool
 	lag      lag
-	badRun   int // How many of the last messages to be settled were bad.
+	session  *Session // Nil unless the broker is MQTT's.
+
+	// Only the round under way uses these.
+	lanes      [lanes]lane
+	fences     fences
+	badRun     int            // How many of the last messages to be acknowledged were bad.
+	lastLetter tern.Timestamp // That of the latest dead letter.
 
 	waitLog, badLog rate.Sometimes
 }
@@ -115,21 +140,22 @@ func New(ctx context.Context, o Options) (*Bridge, error) {
 	if err := o.Mapping.FollowColumns(ctx, o.Client.Table(o.Table), family.Name); err != nil {
 		o.Log.Info("columns are named just as the fields are", "why", err)
 	}
-	b := &Bridge{Options: o, family: family.Name, waitLog: rate.Sometimes{Interval: logEvery}, badLog: rate.Sometimes{First: 10, Interval: logEvery}}
+	b := &Bridge{Options: o, family: family.Name, rule: family.Rule, maxBytes: table.MaxBytes}
+	b.waitLog.Interval, b.badLog.Interval, b.badLog.First = logEvery, logEvery, 10
 	b.expiry, err = mapping.WatchExpiry(ctx, o.Table, o.Client.ExpiredBefore)
 	return b, err
 }
 
 // Run writes what arrives until ctx ends, and then returns nil. What it has not acknowledged by then stays with the broker.
 // Call PrepareDeadLetters first.
-func (b *Bridge) Run(ctx context.Context, from Source) error {
-	return b.pump(ctx, from, b.setAside)
+func (b *Bridge) Run(ctx context.Context, from Subscription) error {
+	return b.pump(ctx, from, func(ctx context.Context, r round) error { return b.writeRound(ctx, from, r) })
 }
 
 var errStopped = errors.New("the bridge has stopped")
 
-// pump runs the three stages. It calls finish for each batch whose rows are durable, before it acknowledges that.
-func (b *Bridge) pump(ctx context.Context, from Source, finish func(context.Context, *flight) error) error {
+// pump receives and decodes batches, and acknowledges each round once write has made it durable.
+func (b *Bridge) pump(ctx context.Context, from Source, write func(context.Context, round) error) error {
 	late, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	defer context.AfterFunc(ctx, func() {
@@ -143,63 +169,74 @@ func (b *Bridge) pump(ctx context.Context, from Source, finish func(context.Cont
 	defer stopReceiving()
 	context.AfterFunc(working, stopReceiving)
 
-	room, queues := semaphore.NewWeighted(heldBytes), make([]chan *flight, lanes+1)
-	for i := range queues {
-		queues[i] = make(chan *flight, heldBatches)
-	}
-	stages.Go(func() error { return b.receive(receiving, working, from, room, queues) })
-	for i := range lanes {
-		stages.Go(func() error { return (&lane{Bridge: b, number: i}).run(working, queues[i]) })
-	}
-	stages.Go(func() error { return b.settle(working, queues[lanes], room, finish) })
+	room := semaphore.NewWeighted(heldBytes)
+	held, decoded := make(chan arrival, heldBatches), make(chan *flight, roundFlights)
+	stages.Go(func() error { return receive(receiving, from, room, held) })
+	stages.Go(func() error { return b.decodeAll(working, held, decoded) })
+	stages.Go(func() error { return b.settle(working, decoded, write) })
 	if err := stages.Wait(); !errors.Is(context.Cause(working), errStopped) {
 		return err
 	}
 	return nil
 }
 
-// receive gives each batch to every queue, while it is being decoded.
-func (b *Bridge) receive(receiving, working context.Context, from Source, room *semaphore.Weighted, queues []chan *flight) error {
-	for _, queue := range queues {
-		defer close(queue)
-	}
+// arrival is a batch that a bridge holds.
+type arrival struct {
+	Batch
+	received time.Time
+}
+
+// receive takes room for each batch, until that is acknowledged.
+func receive(ctx context.Context, from Source, room *semaphore.Weighted, held chan<- arrival) error {
+	defer close(held)
 	for {
-		batch, err := from.Receive(receiving)
-		if receiving.Err() != nil || err == io.EOF {
+		batch, err := from.Receive(ctx)
+		if ctx.Err() != nil || err == io.EOF {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		f := newFlight(batch)
-		if room.Acquire(receiving, f.bytes) != nil {
-			return nil
+		a, bytes := arrival{batch, time.Now()}, int64(0)
+		for i := range batch.Messages {
+			m := &batch.Messages[i]
+			bytes += int64(len(m.Topic) + len(m.Key) + len(m.Value) + messageOverheadBytes)
 		}
-		go b.decode(f)
-		for _, queue := range queues {
-			select {
-			case queue <- f:
-			case <-working.Done():
-				return nil
-			}
+		bytes = min(max(bytes, heldBytes/heldBatches), heldBytes)
+		a.Ack = func() {
+			batch.Ack()
+			room.Release(bytes)
+		}
+		if room.Acquire(ctx, bytes) != nil || !send(ctx, held, a) {
+			return nil
 		}
 	}
 }
 
-func (b *Bridge) settle(ctx context.Context, queue <-chan *flight, room *semaphore.Weighted, finish func(context.Context, *flight) error) error {
-	for f := range queue {
-		b.lag.await(f.received)
-		select {
-		case <-f.written:
-		case <-ctx.Done():
-			return ctx.Err()
+// send reports false if ctx ends first.
+func send[T any](ctx context.Context, to chan<- T, value T) bool {
+	select {
+	case to <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (b *Bridge) settle(ctx context.Context, decoded <-chan *flight, write func(context.Context, round) error) error {
+	for first := range decoded {
+		r := round{first}
+		for len(r) < roundFlights && len(decoded) > 0 {
+			r = append(r, <-decoded)
 		}
-		if err := finish(ctx, f); err != nil {
+		b.lag.await(first.received)
+		if err := write(ctx, r); err != nil {
 			return err
 		}
-		f.Ack()
-		b.count(f)
-		room.Release(f.bytes)
-		f.recycle()
+		for _, f := range r {
+			f.Ack()
+			b.count(f)
+			f.recycle()
+		}
 	}
 	return nil
 }

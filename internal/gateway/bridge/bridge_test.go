@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -56,7 +58,7 @@ func TestABridgeThatCannotWriteStopsReceivingAndAcknowledgesNothing(t *testing.T
 			from := &endless{messages: []Message{{Value: []byte(strings.Repeat("x", size))}}}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			testkit.Check(t, b.pump(ctx, from, func(ctx context.Context, _ *flight) error { // The dead letters find no cluster.
+			testkit.Check(t, b.pump(ctx, from, func(ctx context.Context, _ round) error { // It finds no cluster.
 				<-ctx.Done()
 				return ctx.Err()
 			}))
@@ -77,8 +79,64 @@ func TestAMessageThatSeemsExpiredIsWrittenAndSetAside(t *testing.T) {
 		return map[string]tern.Timestamp{"": tern.At(time.Now().Add(-time.Hour))}, nil
 	})
 	testkit.Check(t, err)
-	f := newFlight(Batch{Messages: []Message{{Value: []byte(`{"time":"2020-01-01T00:00:00Z","v":1}`)}}})
-	b.decode(f)
+	f := b.decode(arrival{Batch: Batch{Messages: []Message{{Value: []byte(`{"time":"2020-01-01T00:00:00Z","v":1}`)}}}})
 	testkit.Equal(t, "the rows to write", len(slices.Concat(f.byLane[:]...)), 1)
 	testkit.Equal(t, "whether it is set aside", errors.Is(f.why[0], errExpired), true)
+}
+
+// B267.
+func TestBugABridgeDecodesOnlyABoundedPartOfWhatItHolds(t *testing.T) {
+	m, err := mapping.New("{time}", "", "", mapping.Times{})
+	testkit.Check(t, err)
+	wide := Message{Value: []byte(`{"time":"2020-01-01T00:00:00Z","v":[1` + strings.Repeat(",1", 999) + "]}")}
+	synctest.Test(t, func(t *testing.T) {
+		b := &Bridge{Options: Options{Mapping: m, Log: slog.New(slog.DiscardHandler)}}
+		enough, heap := errors.New("enough"), new(runtime.MemStats)
+		err := b.pump(t.Context(), &endless{messages: slices.Repeat([]Message{wide}, BatchMessages)}, func(context.Context, round) error {
+			synctest.Wait()
+			runtime.GC()
+			runtime.ReadMemStats(heap)
+			return enough
+		})
+		if !errors.Is(err, enough) || heap.HeapAlloc > 5*heldBytes {
+			t.Errorf("a full bridge takes %d MiB, and ends with: %v", heap.HeapAlloc>>20, err)
+		}
+	})
+}
+
+func TestFiltersOverlapIfSomeTopicMatchesBoth(t *testing.T) {
+	for pair, want := range map[[2]string]bool{
+		{"a/+", "a/b"}: true, {"a/+", "+/b"}: true, {"a/#", "a"}: true, {"#", "a/b/c"}: true, {"a/+", "a/"}: true, {"a/+/#", "a/b"}: true,
+		{"a/+", "a"}: false, {"a/+", "a/b/c"}: false, {"a/#", "b/#"}: false, {"a/+/#", "a"}: false,
+	} {
+		testkit.Equal(t, fmt.Sprint(pair), overlap(pair[0], pair[1]), want)
+		testkit.Equal(t, fmt.Sprint(pair, " reversed"), overlap(pair[1], pair[0]), want)
+	}
+}
+
+// Three sessions get the messages for one reading, each at its own pace. In half the trials brokers deliver some again.
+func TestPeersEndOnTheLastMessageAndRepeatOnlyWhatIsDeliveredAgain(t *testing.T) {
+	dice, names := rand.New(rand.NewPCG(1, 1)), []string{"a", "b", "c"}
+	for trial := range 20_000 {
+		stream := make([]byte, 1+dice.IntN(6))
+		for i := range stream {
+			stream[i] = byte('x' + dice.IntN(3))
+		}
+		a, next, written := &account{ahead: map[string][][]byte{}}, map[string]int{}, []byte(nil)
+		for repeats := trial % 2 * 3; next["a"]+next["b"]+next["c"] < 3*len(stream); {
+			name := names[dice.IntN(len(names))]
+			others := peers{"a": {"#"}, "b": {"#"}, "c": {"#"}}
+			delete(others, name)
+			if at := next[name]; repeats > 0 && dice.IntN(5) == 0 {
+				next[name], repeats = dice.IntN(at+1), repeats-1
+			} else if at < len(stream) {
+				if next[name]++; !a.pass(name, others, "t", stream[at:at+1]) {
+					written = append(written, stream[at])
+				}
+			}
+		}
+		if written[len(written)-1] != stream[len(stream)-1] || trial%2 == 0 && !slices.Equal(written, stream) {
+			t.Fatalf("trial %d: of %s, they wrote %s", trial, stream, written)
+		}
+	}
 }

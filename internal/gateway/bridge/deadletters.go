@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/model/cell"
 )
 
 // A dead letter is a row with these columns. See docs/using/ingest.md.
@@ -26,11 +28,22 @@ var (
 
 // PrepareDeadLetters makes their table if need be, and sees that the bridge may write to it.
 func (b *Bridge) PrepareDeadLetters(ctx context.Context) error {
-	err := b.prepareTable(ctx, b.DeadLetters, letterFamily)
+	// A letter's age counts from its arrival, so under the family's age limit it outlasts the reading that it would have been.
+	rule := tern.Rule{MaxVersions: 1}
+	if limitsAge(b.rule) {
+		rule = b.rule
+	}
+	table, err := b.prepareTable(ctx, tern.Schema{Name: b.DeadLetters, Families: []tern.Family{{Name: letterFamily, Rule: rule}}})
+	for _, f := range table.Families {
+		if f.Name == letterFamily && !f.Rule.Equal(rule) && (limitsAge(f.Rule) || limitsAge(rule)) {
+			b.Log.Warn("dead letters do not expire as the readings do: 'tern table alter' changes their rule",
+				"table", b.DeadLetters, "letters", f.Rule, "readings", b.rule)
+		}
+	}
 	if err == nil {
 		var probe tern.Batch
 		probe.Add([]byte("#"), tern.DeleteFamily(letterFamily)) // No letter has this key.
-		err = b.writeLetters(ctx, &probe)
+		err = b.writeAll(ctx, b.DeadLetters, &probe)
 	}
 	if errors.Is(err, tern.ErrDenied) {
 		err = fmt.Errorf("%w\nRun 'tern table create %s %s', and let the bridge's token write to it", err, b.DeadLetters, letterFamily)
@@ -41,50 +54,71 @@ func (b *Bridge) PrepareDeadLetters(ctx context.Context) error {
 	return nil
 }
 
+func limitsAge(r tern.Rule) bool { return r.Expired(0, math.MinInt64, 0) }
+
 // prepareTable makes a table of the bridge's own, if need be.
-func (b *Bridge) prepareTable(ctx context.Context, name, family string) error {
-	table, err := b.Client.DescribeTable(ctx, name)
+func (b *Bridge) prepareTable(ctx context.Context, want tern.Schema) (tern.Schema, error) {
+	table, err := b.Client.DescribeTable(ctx, want.Name)
 	if errors.Is(err, tern.ErrNotFound) {
-		table = tern.Schema{Name: name, Families: []tern.Family{{Name: family, Rule: tern.Rule{MaxVersions: 1}}}}
-		if err = b.Client.CreateTable(ctx, table); errors.Is(err, tern.ErrExists) { // Another bridge is making it.
+		if table, err = want, b.Client.CreateTable(ctx, want); errors.Is(err, tern.ErrExists) { // Another bridge is making it.
 			waiting, cancel := context.WithTimeout(ctx, StartTimeout)
 			defer cancel()
-			err = backoff.Until(waiting, func() error { return errOf(b.Client.DescribeTable(waiting, name)) })
+			err = backoff.Until(waiting, func() error { return errOf(b.Client.DescribeTable(waiting, want.Name)) })
 		}
 	}
-	if err == nil && !slices.ContainsFunc(table.Families, func(f tern.Family) bool { return f.Name == family }) {
-		return fmt.Errorf("table %s has no family '%s', so it is not a bridge's: the name is taken", name, family)
+	for _, family := range want.Families {
+		if err == nil && !slices.ContainsFunc(table.Families, func(f tern.Family) bool { return f.Name == family.Name }) {
+			return table, fmt.Errorf("table %s has no family '%s', so it is not a bridge's: the name is taken", want.Name, family.Name)
+		}
 	}
-	return err
+	return table, err
 }
 
 func errOf[T any](_ T, err error) error { return err }
 
-// setAside makes a batch's bad messages durable, unless they complete a run that is too long.
-func (b *Bridge) setAside(ctx context.Context, f *flight) error {
+// setAside makes a round's bad messages durable, unless they complete a run that is too long. It returns the run at the round's end.
+func (b *Bridge) setAside(ctx context.Context, r round) (badRun int, _ error) {
 	var letters tern.Batch
-	for i, why := range f.why {
-		if why == nil {
-			b.badRun = 0
+	badRun = b.badRun
+	for s := range r.slots {
+		m, why := s.message(), s.why[s.index]
+		switch {
+		case why == nil:
+			badRun = 0
+			continue
+		case errors.Is(why, errLeft):
+			continue
+		case errors.Is(why, errExpired) || errors.Is(why, errUnwanted) || len(m.Value) == 0: // These say nothing against the mapping.
+		default:
+			if badRun++; badRun == b.MaxBad {
+				return 0, fmt.Errorf("%d messages in a row are bad, so the mapping may be wrong. The last is from %s: %w\n"+
+					"None is lost: each is in table %s, or still with the broker. Mend the flags or, to set them all aside, give --max-bad 0",
+					badRun, m.where(), why, b.DeadLetters)
+			}
+		}
+		if len(m.Value) > cell.MaxValueBytes {
+			return 0, fmt.Errorf("the message from %s has %d bytes, and no cell can hold over %d: remove it at the broker", m.where(), len(m.Value), cell.MaxValueBytes)
+		}
+		if s.done[s.index] && s.row().Key == nil {
 			continue
 		}
-		m := &f.Messages[i]
-		if b.badRun++; b.badRun == b.MaxBad {
-			return fmt.Errorf("%d messages in a row are bad, so the mapping may be wrong. The last is from %s: %w\n"+
-				"None is lost: each is in table %s, or still with the broker. Mend the flags or, to set them all aside, give --max-bad 0",
-				b.badRun, m.where(), why, b.DeadLetters)
-		}
 		b.badLog.Do(func() { b.Log.Warn("setting a message aside", "from", m.where(), "table", b.DeadLetters, "why", why) })
-		addLetter(&letters, m, why, f.received)
+		b.lastLetter = max(b.lastLetter+1, tern.At(time.Now()))
+		if addLetter(&letters, m, why, b.lastLetter); letters.Size() >= fullWriteBytes {
+			if err := b.writeAll(ctx, b.DeadLetters, &letters); err != nil {
+				return 0, err
+			}
+			letters.Reset()
+		}
 	}
-	return b.writeLetters(ctx, &letters)
+	return badRun, b.writeAll(ctx, b.DeadLetters, &letters)
 }
 
-// addLetter keys a letter by the message alone, so that one which is delivered again overwrites itself.
-func addLetter(letters *tern.Batch, m *Message, why error, now time.Time) {
+// addLetter keys a letter by the message alone, so that one which is delivered again overwrites itself. Its timestamp gives the order of arrival.
+func addLetter(letters *tern.Batch, m *Message, why error, arrived tern.Timestamp) {
 	mutations := []tern.Mutation{tern.DeleteFamily(letterFamily)}
 	put := func(column, value []byte) {
-		mutations = append(mutations, tern.Put(letterFamily, column, tern.At(now.Truncate(time.Millisecond)), value))
+		mutations = append(mutations, tern.Put(letterFamily, column, arrived, value))
 	}
 	put(reasonColumn, []byte(why.Error()))
 	put(topicColumn, []byte(m.Topic))
@@ -99,37 +133,31 @@ func addLetter(letters *tern.Batch, m *Message, why error, now time.Time) {
 	letters.Add(fmt.Appendf(nil, "%s#%x", m.where(), hash[:12]), mutations...)
 }
 
-// writeLetters takes a batch that does no harm if it is applied again.
-func (b *Bridge) writeLetters(ctx context.Context, letters *tern.Batch) error {
-	for pause := new(backoff.Backoff); letters.Len() > 0; {
-		err := b.Client.Table(b.DeadLetters).Write(ctx, letters)
-		if err == nil {
-			break
-		}
-		if !errors.Is(err, tern.ErrInvalid) {
-			err = b.waitOut(ctx, pause, err)
-		}
-		if err != nil {
-			return fmt.Errorf("writing to table %s: %w", b.DeadLetters, err)
-		}
+// writeAll takes a batch that does no harm if it is applied again.
+func (b *Bridge) writeAll(ctx context.Context, table string, batch *tern.Batch) error {
+	if batch.Len() == 0 {
+		return nil
+	}
+	if err := b.persist(ctx, func() error { return b.Client.Table(table).Write(ctx, batch) }); err != nil {
+		return fmt.Errorf("writing to table %s: %w", table, err)
 	}
 	return nil
 }
 
-// Replay writes the dead letters that the mapping now takes, and deletes those. The others stay, with their new reasons.
-func (b *Bridge) Replay(ctx context.Context) error {
-	err := b.pump(ctx, b.Letters(), func(ctx context.Context, f *flight) error {
-		var changes tern.Batch
-		for i, why := range f.why {
-			if key := f.Messages[i].letter; why == nil {
-				changes.Add(key, tern.DeleteFamily(letterFamily))
-			} else {
-				changes.Add(key, tern.DeleteColumn(letterFamily, reasonColumn), tern.Put(letterFamily, reasonColumn, tern.At(f.received), []byte(why.Error())))
-			}
-		}
-		return b.writeLetters(ctx, &changes)
-	})
-	return errors.Join(err, ctx.Err())
+// messageOf reads a letter.
+func messageOf(letter tern.Row) Message {
+	letter = letter.Clone()
+	get := func(column []byte) []byte {
+		value, _ := letter.Value(letterFamily, column)
+		return value
+	}
+	m := Message{Topic: string(get(topicColumn)), Value: get(valueColumn), Key: get(keyColumn), letter: letter.Key}
+	m.Time, _ = time.Parse(time.RFC3339, string(get(timeColumn))) // Zero if there is none.
+	m.Filtered = string(get(reasonColumn)) == errUnwanted.Error()
+	// A person may have mended the value since.
+	topic := slices.IndexFunc(letter.Cells, func(c tern.Cell) bool { return slices.Equal(c.Qualifier, topicColumn) })
+	m.setAside = letter.Cells[max(topic, 0)].Timestamp
+	return m
 }
 
 // Letters returns the dead letters as a source, which ends.
@@ -146,14 +174,8 @@ func (s *letterSource) Receive(ctx context.Context) (Batch, error) {
 		if err != nil {
 			return batch, err
 		}
-		row = row.Clone()
-		get := func(column []byte) []byte {
-			value, _ := row.Value(letterFamily, column)
-			return value
-		}
-		m := Message{Topic: string(get(topicColumn)), Value: get(valueColumn), Key: get(keyColumn), letter: row.Key}
-		m.Time, _ = time.Parse(time.RFC3339, string(get(timeColumn))) // Zero if there is none.
-		batch.Messages, s.next = append(batch.Messages, m), tern.After(row.Key)
+		m := messageOf(row)
+		batch.Messages, s.next = append(batch.Messages, m), tern.After(m.letter)
 		if size += len(m.Value); size >= BatchBytes {
 			break
 		}

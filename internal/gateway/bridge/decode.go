@@ -6,40 +6,45 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
+	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
-// keptColumns is the number over which a batch's memory is not worth pooling.
-const keptColumns = 64 * BatchMessages
+const (
+	// flightBytes ends a flight. A row can take many times the memory of its message, at fieldBytes for each column.
+	flightBytes = 2 << 20
+	fieldBytes  = 48
+	// keptColumns is the number over which a flight's memory is not worth pooling.
+	keptColumns = 2 * flightBytes / fieldBytes
+)
 
 // The fields of a message's envelope.
 var topicField, keyField, timeField = []byte("@topic"), []byte("@key"), []byte("@time")
 
-var errExpired = errors.New("it has already expired")
+var (
+	errExpired  = errors.New("it has already expired")
+	errUnwanted = errors.New("its topic matches no --topic, so it comes from a filter that the session had before")
+	// errLeft is no fault of the message's. It is neither written nor set aside.
+	errLeft = errors.New("it is left to the bridge's successor")
+)
 
-// flight is a batch on its way to the table.
+// flight is some messages of one batch, with their rows. Only the batch's last acknowledges anything.
 type flight struct {
-	Batch
-	received time.Time
-	bytes    int64 // That it takes of heldBytes.
-
+	arrival
 	*rows
-	decoded   chan struct{} // Closed once rows is set.
-	lanesLeft atomic.Int32
-	written   chan struct{} // Closed by the last lane.
 }
 
-// rows is what a batch's messages are mapped to.
+// rows is what a flight's messages are mapped to.
 type rows struct {
-	// Both have a slot for each message. Once they are decoded, only a row's lane touches its slots.
-	rows []mapping.Row
-	why  []error // The message is bad.
+	// Each has a slot for each message.
+	rows []mapping.Row // With no key, if the message cannot be mapped.
+	why  []error       // The message is bad.
+	done []bool        // Another bridge has written its row or, if it has none, its dead letter.
 
 	byLane  [lanes][]int32
 	newest  tern.Timestamp
@@ -48,19 +53,8 @@ type rows struct {
 
 var (
 	spareRows = sync.Pool{New: func() any { return new(rows) }}
-	laneSeed  = maphash.MakeSeed()
+	hashSeed  = maphash.MakeSeed()
 )
-
-func newFlight(batch Batch) *flight {
-	f := &flight{Batch: batch, received: time.Now(), decoded: make(chan struct{}), written: make(chan struct{})}
-	f.lanesLeft.Store(lanes)
-	for i := range batch.Messages {
-		m := &batch.Messages[i]
-		f.bytes += int64(len(m.Topic) + len(m.Key) + len(m.Value) + messageOverheadBytes)
-	}
-	f.bytes = min(f.bytes, heldBytes)
-	return f
-}
 
 func (r *rows) recycle() {
 	if cap(r.columns) > keptColumns {
@@ -93,27 +87,79 @@ func (b *Bridge) takeDecoder() *decoder {
 	return &decoder{mapper: b.Mapping.NewMapper(), usesTopic: uses(topicField), usesKey: uses(keyField), usesTime: uses(timeField)}
 }
 
-func (b *Bridge) decode(f *flight) {
+// decodeAll decodes several batches at once, and passes their flights on in order.
+func (b *Bridge) decodeAll(ctx context.Context, held <-chan arrival, decoded chan<- *flight) error {
+	defer close(decoded)
+	batches := make(chan chan *flight, decodingBatches)
+	go func() {
+		defer close(batches)
+		for a := range held {
+			flights := make(chan *flight)
+			if !send(ctx, batches, flights) {
+				return
+			}
+			go func() {
+				defer close(flights)
+				b.flights(a)(func(f *flight) bool { return send(ctx, flights, f) })
+			}()
+		}
+	}()
+	for flights := range batches {
+		for f := range flights {
+			if !send(ctx, decoded, f) {
+				return ctx.Err()
+			}
+		}
+		if ctx.Err() != nil { // The batch may lack its end, so no later one must be acknowledged.
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// flights decodes a batch a piece at a time. An empty one has one flight.
+func (b *Bridge) flights(rest arrival) iter.Seq[*flight] {
+	return func(yield func(*flight) bool) {
+		for {
+			f := b.decode(rest)
+			if rest.Messages = rest.Messages[len(f.Messages):]; !yield(f) || len(rest.Messages) == 0 {
+				return
+			}
+		}
+	}
+}
+
+// decode maps as many of a batch's first messages as fit a flight.
+func (b *Bridge) decode(a arrival) *flight {
 	d, r := b.takeDecoder(), spareRows.Get().(*rows)
+	defer b.decoders.Put(d)
 	cutoff := b.expiry.Before(b.family)
-	for i := range f.Messages {
-		row, err := d.rowOf(&f.Messages[i], b.Topics)
-		if err == nil {
-			r.columns = append(r.columns, row.Columns...)
-			row.Columns, r.newest = r.columns[len(r.columns)-len(row.Columns):], max(r.newest, row.Timestamp)
-			lane := &r.byLane[maphash.Bytes(laneSeed, row.Key)%lanes]
-			*lane = append(*lane, int32(i))
+	for i, size := 0, 0; i < len(a.Messages) && size < flightBytes; i++ {
+		row, err := d.rowOf(&a.Messages[i], b.Topics)
+		if err != nil {
+			r.rows, r.why = append(r.rows, mapping.Row{}), append(r.why, err)
+			continue
+		}
+		r.columns = append(r.columns, row.Columns...)
+		row.Columns, r.newest = r.columns[len(r.columns)-len(row.Columns):], max(r.newest, row.Timestamp)
+		lane := &r.byLane[maphash.Bytes(hashSeed, row.Key)%lanes]
+		*lane = append(*lane, int32(i))
+		size += len(row.Key)
+		for _, c := range row.Columns {
+			size += fieldBytes + len(c.Name)
 		}
 		// It is written all the same, since the cutoff is some seconds old, and the limit may have been raised.
-		if err == nil && row.Timestamp < cutoff {
+		if row.Timestamp < cutoff {
 			err = fmt.Errorf("%w: its time, %s, is beyond the age limit of family %s",
 				errExpired, row.Timestamp.Time().UTC().Format(time.RFC3339), b.family)
 		}
 		r.rows, r.why = append(r.rows, row), append(r.why, err)
 	}
-	b.decoders.Put(d)
-	f.rows = r
-	close(f.decoded)
+	r.done = append(r.done[:0], make([]bool, len(r.rows))...)
+	if len(r.rows) < len(a.Messages) {
+		a.Batch = Batch{Messages: a.Messages[:len(r.rows)], Ack: func() {}}
+	}
+	return &flight{a, r}
 }
 
 func (d *decoder) rowOf(m *Message, topics []Topic) (_ mapping.Row, err error) {
@@ -127,12 +173,15 @@ func (d *decoder) rowOf(m *Message, topics []Topic) (_ mapping.Row, err error) {
 	if d.usesTime {
 		fields = append(fields, mapping.Field{Name: timeField, Value: formatTime(m.Time)})
 	}
-	envelope := len(fields)
+	envelope, wanted := len(fields), !m.Filtered
 	for _, topic := range topics {
 		if named, matches := topic.appendLevels(fields, m.Topic); matches {
-			fields = named
+			fields, wanted = named, true
 			break
 		}
+	}
+	if !wanted {
+		return mapping.Row{}, errUnwanted
 	}
 	if d.fields, err = d.json.AppendFields(fields, m.Value); err != nil {
 		return mapping.Row{}, err
@@ -161,23 +210,29 @@ func (b *Bridge) Preview(ctx context.Context, from Source, messages int, show fu
 		} else if err != nil {
 			return err
 		}
-		f := newFlight(Batch{Messages: batch.Messages[:min(len(batch.Messages), messages-seen)]})
-		b.decode(f)
-		for i, row := range f.rows.rows {
-			if seen++; seen == 1 {
-				time.AfterFunc(lull, stop)
-			}
-			if f.why[i] != nil {
-				b.Log.Warn("a message would be set aside", "from", f.Messages[i].where(), "why", f.why[i])
-				continue
-			}
-			shown := tern.Row{Key: row.Key}
-			for _, c := range row.Columns {
-				shown.Cells = append(shown.Cells, tern.Cell{Family: b.family, Qualifier: c.Name, Timestamp: row.Timestamp, Value: c.Value})
-			}
-			show(shown)
+		if seen == 0 && len(batch.Messages) > 0 {
+			time.AfterFunc(lull, stop)
 		}
-		b.count(f)
+		batch.Messages = batch.Messages[:min(len(batch.Messages), messages-seen)]
+		seen += len(batch.Messages)
+		for f := range b.flights(arrival{Batch: batch}) {
+			b.preview(f, show)
+			b.count(f)
+		}
 	}
 	return nil
+}
+
+func (b *Bridge) preview(f *flight, show func(tern.Row)) {
+	for i, row := range f.rows.rows {
+		if f.why[i] != nil {
+			b.Log.Warn("a message would be set aside", "from", f.Messages[i].where(), "why", f.why[i])
+			continue
+		}
+		shown := tern.Row{Key: row.Key}
+		for _, c := range row.Columns {
+			shown.Cells = append(shown.Cells, tern.Cell{Family: b.family, Qualifier: c.Name, Timestamp: row.Timestamp, Value: c.Value})
+		}
+		show(shown)
+	}
 }

@@ -54,19 +54,15 @@ func (l *lag) behind() time.Duration {
 }
 
 func (b *Bridge) count(f *flight) {
-	for _, why := range f.why {
-		if errors.Is(why, errExpired) {
-			b.Expired.Add(1)
-		} else if why != nil {
-			b.Bad.Add(1)
-		}
-	}
 	var written int64
-	for _, lane := range f.byLane {
-		for _, i := range lane {
-			if f.why[i] == nil {
-				written++
-			}
+	for _, why := range f.why {
+		switch {
+		case why == nil:
+			written++
+		case errors.Is(why, errExpired):
+			b.Expired.Add(1)
+		case !errors.Is(why, errLeft):
+			b.Bad.Add(1)
 		}
 	}
 	b.Written.Add(written)

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/terntables/tern/internal/gateway/mapping"
@@ -52,4 +53,28 @@ func (t Topic) appendLevels(fields []mapping.Field, topic string) (_ []mapping.F
 		}
 	}
 	return fields, !more
+}
+
+// filters are some of MQTT's, as they are subscribed to.
+type filters []string
+
+// match reports whether some topic matches both other and one of the filters. So other may be a topic, or a filter.
+func (fs filters) match(other string) bool {
+	return slices.ContainsFunc(fs, func(filter string) bool { return overlap(filter, other) })
+}
+
+func overlap(a, b string) bool {
+	for {
+		levelA, restA, moreA := strings.Cut(a, "/")
+		levelB, restB, moreB := strings.Cut(b, "/")
+		switch {
+		case levelA == "#" || levelB == "#":
+			return true
+		case levelA != levelB && levelA != "+" && levelB != "+":
+			return false
+		case !moreA || !moreB:
+			return moreA == moreB || restA == "#" || restB == "#"
+		}
+		a, b = restA, restB
+	}
 }

@@ -31,6 +31,10 @@ const (
 
 // CreateTable returns once the table is served.
 func (t *Manager) CreateTable(ctx context.Context, request *wire.CreateTableRequest) (*schema.Table, error) {
+	request, err := t.asAllowed(ctx, request)
+	if err != nil {
+		return nil, err
+	}
 	table, err := define(request)
 	if err == nil {
 		err = t.CheckLimits(request.MaxBytes)

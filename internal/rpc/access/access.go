@@ -19,6 +19,10 @@ import (
 // All stands for every table, those yet to be made too, and for the cluster itself.
 const All = "*"
 
+// SessionsSuffix follows a table's name in that of the table in which its MQTT bridges keep their record.
+// Whoever may write to the first may make, read and write the second.
+const SessionsSuffix = ".mqtt-sessions"
+
 // Grants is what a token allows. Each list has names of tables, or All.
 type Grants struct {
 	Read  []string `json:"read,omitempty"`
@@ -91,6 +95,10 @@ func (c Caller) Sees(table ids.Table) bool { return c.May(Any, c.Tables[table]) 
 func (c Caller) May(right Right, table string) bool {
 	t := c.Token
 	if t == nil {
+		return true
+	}
+	if of, found := strings.CutSuffix(table, SessionsSuffix); found && right >= ReadWrite && right <= Any &&
+		!strings.HasSuffix(of, SessionsSuffix) && c.May(Write, of) {
 		return true
 	}
 	on := func(tables []string) bool { return slices.Contains(tables, table) || slices.Contains(tables, All) }

@@ -20,6 +20,7 @@ const (
 	Write          = rpc.Method[WriteRequest, WriteReply]("write")
 	CheckAndMutate = rpc.Method[CheckAndMutateRequest, CheckAndMutateReply]("check-and-mutate")
 	Modify         = rpc.Method[ModifyRequest, ModifyReply]("modify")
+	PutIfAbsent    = rpc.Method[PutIfAbsentRequest, LogMark]("put-if-absent")
 	// Read answers with a stream of Chunks.
 	Read = rpc.Stream[ReadRequest]("read")
 )
@@ -74,6 +75,14 @@ type CheckAndMutateRequest struct {
 type CheckAndMutateReply struct {
 	Matched bool
 	Logged  LogMark `cbor:",omitzero"` // The last record that it wrote or can have read.
+}
+
+// PutIfAbsentRequest applies each put whose column has no version with its timestamp. The cells' own Row is ignored.
+type PutIfAbsentRequest struct {
+	late.Carrier
+	Table ids.Table
+	Row   []byte
+	Puts  []cell.Cell
 }
 
 // ModifyRequest changes the newest values of some columns, in order and atomically.

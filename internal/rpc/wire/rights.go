@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"strings"
+
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/access"
@@ -36,6 +38,8 @@ func NeedOf(method string, request any) Need {
 	switch method {
 	case string(Write):
 		return Need{Right: access.Write, ID: request.(*WriteRequest).Table}
+	case string(PutIfAbsent):
+		return Need{Right: access.Write, ID: request.(*PutIfAbsentRequest).Table}
 	case string(RelayWrite), string(RelayOutcomes):
 		return Need{Right: access.Write, ID: request.(*SharedWrite).Table}
 	case string(AskOutcome):
@@ -72,6 +76,9 @@ func NeedOf(method string, request any) Need {
 	case string(GetStatus):
 		return Need{Right: access.Monitor, Table: access.All}
 	case string(CreateTable):
+		if name := request.(*CreateTableRequest).Name; strings.HasSuffix(name, access.SessionsSuffix) {
+			return Need{Right: access.ReadWrite, Table: name} // Only an admin may say how it is defined.
+		}
 		return Need{Right: access.Admin, Table: request.(*CreateTableRequest).Name}
 	case string(AlterTable):
 		if request.(*AlterTableRequest).MaxBytes != nil {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +30,8 @@ const (
 	commitEvery = time.Second
 	// fetchBytes, before decompression, are buffered for each broker.
 	fetchBytes = 4 << 20
+	// maxAnswerBytes lets through a message that is too large for a cell, so that the bridge can say which it is.
+	maxAnswerBytes = 128 << 20
 	// closeGrace is for the last commit, and for leaving the group.
 	closeGrace = 3 * time.Second
 )
@@ -49,70 +50,51 @@ type Options struct {
 // Source reads the partitions that its group gives it.
 type Source struct {
 	Options
-	client *kgo.Client
+	member atomic.Pointer[member] // Only Receive replaces it.
+	life   context.Context
 	stop   context.CancelFunc
-
-	received, acked atomic.Int64 // Batches.
-
-	mu sync.Mutex
-	// tenures counts how often each partition has been taken away. What was read in an earlier
-	// tenure is not committed, since that could set the offset of its new owner back.
-	tenures map[partition]int
 
 	lag      atomic.Pointer[float64] // Nil until it is known.
 	up       atomic.Bool
 	errorLog rate.Sometimes
 }
 
-type partition struct {
-	topic  string
-	number int32
-}
-
 // Open returns once a broker has answered.
 func Open(ctx context.Context, o Options) (*Source, error) {
-	s := &Source{Options: o, tenures: map[partition]int{}, errorLog: rate.Sometimes{Interval: 10 * time.Second}}
-	options, err := s.clientOptions()
-	if err != nil {
-		return nil, err
-	}
-	life, stop := context.WithCancel(context.WithoutCancel(ctx))
-	s.stop = stop
-	if s.client, err = kgo.NewClient(append(options, kgo.WithContext(life))...); err != nil {
-		stop()
+	s := &Source{Options: o, errorLog: rate.Sometimes{Interval: 10 * time.Second}}
+	s.life, s.stop = context.WithCancel(context.WithoutCancel(ctx))
+	if err := s.join(); err != nil {
+		s.stop()
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, bridge.StartTimeout)
 	defer cancel()
 	var why error // An attempt that was cut short says less than the one before.
 	if backoff.While(ctx, func(err error) bool { return !isLasting(err) }, func() error {
-		if err := s.client.Ping(ctx); why == nil || ctx.Err() == nil {
+		if err := s.member.Load().client.Ping(ctx); why == nil || ctx.Err() == nil {
 			why = err
 		}
 		return why
 	}) != nil {
-		stop()
-		s.client.Close()
+		s.stop()
+		s.Close()
 		return nil, fmt.Errorf("cannot use Kafka at %s: %w", strings.Join(o.Brokers, ","), why)
 	}
 	if s.up.Store(true); o.Group != "" {
-		go s.watchLag(life)
+		go s.watchLag(s.life)
 	}
 	return s, nil
 }
 
 func (s *Source) clientOptions() ([]kgo.Opt, error) {
 	options := []kgo.Opt{
-		kgo.SeedBrokers(s.Brokers...), kgo.ClientID("tern"), kgo.DialTLSConfig(s.TLS),
+		kgo.SeedBrokers(s.Brokers...), kgo.ClientID("tern"), kgo.Dialer(s.dial), kgo.BrokerMaxReadBytes(maxAnswerBytes),
 		kgo.ConsumeTopics(s.Topics...), kgo.FetchMaxBytes(fetchBytes), kgo.MetadataMinAge(time.Second),
+		kgo.MetadataMaxAge(lagEvery),                      // So soon is a new partition found.
 		kgo.FetchMaxWait(500 * time.Millisecond),          // A partition that is newly assigned waits for the fetch in progress.
 		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), // A repeat does no harm, and a gap would.
 		// The marks that end transactions are kept so that the offsets pass them, and the lag reaches zero.
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),
-	}
-	if s.Group != "" {
-		options = append(options, kgo.ConsumerGroup(s.Group), kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatEvery),
-			kgo.AutoCommitMarks(), kgo.AutoCommitInterval(commitEvery), kgo.OnPartitionsRevoked(s.handOver), kgo.OnPartitionsLost(s.forget))
 	}
 	if s.Username == "" {
 		return options, nil
@@ -139,98 +121,45 @@ func isLasting(err error) bool {
 		}
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return untrusted
+	// The client has no type for an answer of over maxAnswerBytes.
+	return untrusted || errors.Is(err, kgo.ErrMaxDecompress) || err != nil && strings.Contains(err.Error(), "invalid large response size")
 }
 
 // Receive implements [bridge.Source].
 func (s *Source) Receive(ctx context.Context) (bridge.Batch, error) {
 	for {
-		fetches := s.client.PollRecords(ctx, bridge.BatchMessages)
-		if err := ctx.Err(); err != nil {
-			return bridge.Batch{}, err
+		m := s.member.Load()
+		batch, err := m.receive(ctx)
+		if err == nil || ctx.Err() != nil || m.fit.Err() == nil {
+			return batch, err
 		}
-		for _, failure := range fetches.Errors() {
-			if isLasting(failure.Err) {
-				return bridge.Batch{}, fmt.Errorf("reading %s from Kafka: %w", strings.Join(s.Topics, ", "), failure.Err)
-			}
-			s.errorLog.Do(func() {
-				s.Log.Warn("reading from Kafka", "topic", failure.Topic, "partition", failure.Partition, "err", failure.Err)
-			})
-		}
-		if fetches.NumRecords() > 0 {
-			return s.batchOf(fetches), nil
+		s.Log.Warn("joining the group anew", "why", context.Cause(m.fit))
+		m.leave()
+		if err := s.join(); err != nil {
+			return batch, err
 		}
 	}
 }
 
-// position is where a batch ends in a partition.
-type position struct {
-	partition
-	tenure int
-	next   kgo.EpochOffset
-}
-
-func (s *Source) batchOf(fetches kgo.Fetches) bridge.Batch {
-	messages := make([]bridge.Message, 0, fetches.NumRecords())
-	var ends []position
-	s.received.Add(1)
-	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
-		if len(p.Records) == 0 {
-			return
+// Confirm implements [bridge.Subscription]. Kafka takes a commit only from a member of the group's present generation.
+// A heartbeat would not do: a coordinator that has been replaced may still answer one.
+func (s *Source) Confirm(ctx context.Context) error {
+	return backoff.While(ctx, func(err error) bool { return !isLasting(err) }, func() error {
+		m := s.member.Load()
+		err := m.commit(ctx, oneOfEachTopic())
+		if err != nil && m.fit.Err() != nil {
+			m.forgetAll()
+		} else if err != nil && ctx.Err() == nil && !errors.Is(err, kerr.RebalanceInProgress) && !errors.Is(err, kerr.IllegalGeneration) {
+			s.errorLog.Do(func() { s.Log.Warn("waiting for Kafka to confirm the bridge's partitions", "err", err) })
 		}
-		for _, r := range p.Records {
-			if !r.Attrs.IsControl() {
-				messages = append(messages, bridge.Message{Topic: r.Topic, Value: r.Value, Key: r.Key, Time: r.Timestamp, Partition: r.Partition, Offset: r.Offset})
-			}
-		}
-		last, at := p.Records[len(p.Records)-1], partition{p.Topic, p.Partition}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		ends = append(ends, position{at, s.tenures[at], kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}})
+		return err
 	})
-	return bridge.Batch{Messages: messages, Ack: func() { s.mark(ends) }}
-}
-
-// mark lets the next commit pass a batch.
-func (s *Source) mark(ends []position) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, end := range ends {
-		if s.tenures[end.partition] == end.tenure {
-			s.client.MarkCommitOffsets(map[string]map[int32]kgo.EpochOffset{end.topic: {end.number: end.next}})
-		}
-	}
-	s.acked.Add(1)
-}
-
-// handOver first lets the batches under way finish, so that the next owner repeats none. If the cluster is down, it does not wait for it.
-func (s *Source) handOver(ctx context.Context, client *kgo.Client, revoked map[string][]int32) {
-	if len(revoked) == 0 {
-		return
-	}
-	for received, began := s.received.Load(), time.Now(); s.acked.Load() < received && time.Since(began) < bridge.StopGrace && ctx.Err() == nil; {
-		time.Sleep(5 * time.Millisecond)
-	}
-	s.forget(ctx, client, revoked)
-	if err := client.CommitMarkedOffsets(ctx); err != nil {
-		s.Log.Warn("the last offsets are not committed, so their messages will be written again", "err", err)
-	}
-}
-
-func (s *Source) forget(_ context.Context, _ *kgo.Client, lost map[string][]int32) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for topic, numbers := range lost {
-		for _, number := range numbers {
-			s.tenures[partition{topic, number}]++
-		}
-	}
 }
 
 // Close commits what has been acknowledged, and leaves the group. Nothing more may be acknowledged.
 func (s *Source) Close() {
-	s.acked.Store(s.received.Load())
 	defer s.stop()
-	defer time.AfterFunc(closeGrace, s.stop).Stop()
-	s.client.Close()
+	m := s.member.Load()
+	m.acked.Store(m.received.Load())
+	m.leave()
 }

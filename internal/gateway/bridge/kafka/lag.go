@@ -32,7 +32,11 @@ func (s *Source) watchLag(ctx context.Context) {
 }
 
 func (s *Source) measureLag(ctx context.Context) error {
-	admin := kadm.NewClient(s.client)
+	m := s.member.Load()
+	if err := m.checkTopics(ctx, s.Topics); err != nil {
+		return err
+	}
+	admin := kadm.NewClient(m.client)
 	starts, startsErr := admin.ListStartOffsets(ctx, s.Topics...)
 	committed, err := admin.FetchOffsets(ctx, s.Group)
 	if errors.Is(err, kerr.GroupIDNotFound) {
@@ -46,6 +50,9 @@ func (s *Source) measureLag(ctx context.Context) error {
 	ends.Each(func(end kadm.ListedOffset) {
 		start, _ := starts.Lookup(end.Topic, end.Partition)
 		next, begun := committed.Lookup(end.Topic, end.Partition)
+		if m.isForeign(end.Topic, next.Metadata) {
+			next.At = -1
+		}
 		if lag += max(0, end.Offset-max(start.Offset, next.At)); begun && next.At >= 0 && next.At < start.Offset {
 			s.Log.Error("Kafka has deleted messages that the bridge had not committed: lengthen the topic's retention",
 				"topic", end.Topic, "partition", end.Partition, "messages", start.Offset-next.At)

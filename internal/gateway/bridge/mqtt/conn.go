@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -31,6 +33,8 @@ const (
 	pingEvery      = keepAlive / 3
 	// retainedOnce asks for the retained messages only when a subscription is new.
 	retainedOnce = 1
+	// maxSubscriptionID is the protocol's.
+	maxSubscriptionID = 1<<28 - 1
 )
 
 // conn is one connection. A packet ID means nothing on another, so its messages are acknowledged on it or not at all.
@@ -38,6 +42,29 @@ type conn struct {
 	net.Conn
 	in        *bufio.Reader
 	pingEvery time.Duration
+	// widening, unless it is zero, identifies the subscription by which the connection has given an old session new filters.
+	widening int
+
+	pings, pongs atomic.Int64
+	ended        atomic.Bool
+}
+
+// ping returns what pongs will be once the broker has answered.
+func (c *conn) ping() int64 {
+	defer c.send(&packets.Pingreq{})
+	return c.pings.Add(1)
+}
+
+// Answers implements [bridge.Connection].
+func (c *conn) Answers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	for sent, pause := c.ping(), new(backoff.Backoff); c.pongs.Load() < sent; {
+		if c.ended.Load() || pause.Wait(ctx) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // write may be called by any goroutine. A failure ends the connection, which its reader then reports.
@@ -68,6 +95,11 @@ func (c *conn) Write(p []byte) (int, error) {
 
 // serve makes a connection, and returns why it ended.
 func (s *Source) serve(ctx context.Context) error {
+	if s.Session != nil {
+		if err := s.BeforeConnecting(ctx); err != nil {
+			return lasting{err}
+		}
+	}
 	dial := (&net.Dialer{Timeout: connectTimeout}).DialContext
 	if s.TLS != nil {
 		dial = (&tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: s.TLS}).DialContext
@@ -80,15 +112,20 @@ func (s *Source) serve(ctx context.Context) error {
 	}
 	defer func() { _ = raw.Close() }()
 	c := &conn{Conn: raw}
+	defer c.ended.Store(true)
 	c.in = bufio.NewReaderSize(c, 64<<10)
 	defer context.AfterFunc(ctx, func() {
 		time.AfterFunc(closeGrace, func() { _ = raw.Close() })
 		c.send(&packets.Disconnect{})
 	})()
 	resumed, err := s.greet(c)
+	if err == nil && s.Session != nil {
+		err = s.takeUp(ctx, c, resumed)
+	}
 	if err != nil {
 		return err
 	}
+	s.subscribe(c)
 	pinging, stopPinging := context.WithCancel(ctx)
 	defer stopPinging()
 	go func() {
@@ -96,22 +133,23 @@ func (s *Source) serve(ctx context.Context) error {
 			c.send(&packets.Pingreq{})
 		}
 	}()
-	if !resumed && s.wasSubscribed && s.ClientID != "" {
+	if !resumed && s.wasSubscribed && s.Session != nil {
 		s.Log.Error("the broker has forgotten the bridge's session, and so any messages that it had queued: turn its persistence on")
-	} else if s.ClientID != "" {
-		s.Log.Info("connected to the MQTT broker", "client_id", s.ClientID, "new_session", !resumed)
+	} else if s.Session != nil {
+		s.Log.Info("connected to the MQTT broker", "client_id", s.Name, "new_session", !resumed)
 	}
 	return s.read(ctx, c)
 }
 
-// greet takes up the session, and asks for the subscriptions.
+// greet asks the broker for the session.
 func (s *Source) greet(c *conn) (resumed bool, _ error) {
 	hello := &packets.Connect{
-		ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: s.ClientID, CleanStart: s.ClientID == "", KeepAlive: uint16(keepAlive.Seconds()),
+		ProtocolName: "MQTT", ProtocolVersion: 5, CleanStart: s.Session == nil, KeepAlive: uint16(keepAlive.Seconds()),
 		Username: s.Username, UsernameFlag: s.Username != "", Password: []byte(s.Password), PasswordFlag: s.Password != "",
 		Properties: &packets.Properties{ReceiveMaximum: new(uint16(window))},
 	}
-	if s.ClientID != "" {
+	if s.Session != nil {
+		hello.ClientID = s.Name
 		hello.Properties.SessionExpiryInterval = new(uint32(math.MaxUint32)) // Never.
 	}
 	c.send(hello)
@@ -133,15 +171,48 @@ func (s *Source) greet(c *conn) (resumed bool, _ error) {
 	if c.pingEvery = pingEvery; answer.Properties.ServerKeepAlive != nil && *answer.Properties.ServerKeepAlive > 0 {
 		c.pingEvery = min(pingEvery, time.Duration(*answer.Properties.ServerKeepAlive)*time.Second/2)
 	}
-	if kept := answer.Properties.SessionExpiryInterval; kept != nil && *kept != math.MaxUint32 && s.ClientID != "" {
+	if kept := answer.Properties.SessionExpiryInterval; kept != nil && *kept != math.MaxUint32 && s.Session != nil {
 		s.Log.Warn("the broker drops the messages of a bridge that is away for long", "after", time.Duration(*kept)*time.Second)
 	}
-	subscribe := &packets.Subscribe{PacketID: 1}
+	if ids := answer.Properties.SubIDAvailable; answer.SessionPresent && s.Session != nil && s.HasNewFilters() && (ids == nil || *ids == 1) && !s.wasSubscribed {
+		c.widening = 1 + rand.IntN(maxSubscriptionID)
+	}
+	return answer.SessionPresent, nil
+}
+
+// takeUp tells the cluster that the broker has given the session to a connection.
+func (s *Source) takeUp(ctx context.Context, c *conn, resumed bool) error {
+	if err := s.MayBegin(); err != nil && !resumed && !s.wasSubscribed {
+		c.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}}) // That ends the session.
+		_, _ = io.Copy(io.Discard, c.in)
+		return lasting{err}
+	}
+	err := s.Connected(ctx, c)
+	if err != nil && !errors.Is(err, bridge.ErrAgain) {
+		return lasting{err}
+	}
+	return err
+}
+
+// subscribe adds the filters before it removes the former ones, so that no message falls between them.
+func (s *Source) subscribe(c *conn) {
+	subscribe := &packets.Subscribe{PacketID: 1, Properties: new(packets.Properties)}
+	if c.widening != 0 {
+		subscribe.Properties.SubscriptionIdentifier = &c.widening
+	}
 	for _, filter := range s.Filters {
 		subscribe.Subscriptions = append(subscribe.Subscriptions, packets.SubOptions{Topic: filter, QoS: 1, RetainHandling: retainedOnce})
 	}
 	c.send(subscribe)
-	return answer.SessionPresent, nil
+	if s.Session != nil && len(s.FormerFilters()) > 0 {
+		c.send(&packets.Unsubscribe{PacketID: 2, Topics: s.FormerFilters()})
+	}
+}
+
+// isRepeat reports whether a message is retained, and comes for a new filter though the session has had it under an old one.
+func (s *Source) isRepeat(c *conn, p *packets.Publish) bool {
+	id := p.Properties.SubscriptionIdentifier
+	return p.Retain && c.widening != 0 && id != nil && *id == c.widening && s.HasHad(p.Topic)
 }
 
 // read makes a batch of what arrives together.
@@ -158,7 +229,9 @@ func (s *Source) read(ctx context.Context, c *conn) error {
 		switch p := packet.Content.(type) {
 		case *packets.Publish:
 			s.noteSubscribed() // Those that were queued come before the answer to the subscription.
-			messages, size = append(messages, bridge.Message{Topic: p.Topic, Value: p.Payload}), size+len(p.Payload)
+			if !s.isRepeat(c, p) {
+				messages, size = append(messages, bridge.Message{Topic: p.Topic, Value: p.Payload, Retained: p.Retain, Filtered: true}), size+len(p.Payload)
+			}
 			if p.QoS == 1 {
 				acks = binary.BigEndian.AppendUint16(append(acks, packets.PUBACK<<4, 2), p.PacketID)
 			} else if err := s.checkQoS(p); err != nil {
@@ -170,14 +243,19 @@ func (s *Source) read(ctx context.Context, c *conn) error {
 					return lasting{fmt.Errorf("it does not grant %s at QoS 1: %s", s.Filters[i], p.Reason(i))}
 				}
 			}
+			if s.Session != nil {
+				s.Granted(ctx)
+			}
 			s.noteSubscribed()
+		case *packets.Pingresp:
+			c.pongs.Add(1)
 		case *packets.Disconnect:
 			if p.ReasonCode == packets.DisconnectSessionTakenOver {
-				return lasting{errors.New("another bridge has taken over the session: give each a --client-id of its own")}
+				return lasting{bridge.ErrReplaced}
 			}
 			return fmt.Errorf("it has ended the connection: %s", p.Reason())
 		}
-		if len(messages) == 0 || c.in.Buffered() > 0 && len(messages) < bridge.BatchMessages && size < bridge.BatchBytes {
+		if len(messages)+len(acks) == 0 || c.in.Buffered() > 0 && len(messages) < bridge.BatchMessages && size < bridge.BatchBytes {
 			continue
 		}
 		toSend := acks

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,8 +32,8 @@ const (
 type Options struct {
 	Addr    string
 	Filters []string
-	// ClientID names the session, in which the broker queues messages while the bridge is away. With none, there is no such queue.
-	ClientID string
+	// Session is that in which the broker queues messages while the bridge is away. With none, the source is only for a preview.
+	*bridge.Session
 
 	TLS                *tls.Config
 	Username, Password string
@@ -43,13 +44,14 @@ type Options struct {
 type Source struct {
 	Options
 	batches chan bridge.Batch
-	stop    context.CancelFunc
+	stop    context.CancelCauseFunc
 	done    chan struct{}
 	err     error // Why done is closed.
 
 	subscribed    chan struct{} // Closed at the first success.
 	wasSubscribed bool
 	up            atomic.Bool
+	running       sync.WaitGroup
 	lastFailure   atomic.Pointer[error]
 
 	errorLog, qosLog rate.Sometimes
@@ -60,12 +62,15 @@ type lasting struct{ error }
 
 // Open returns once the broker has taken the session.
 func Open(ctx context.Context, o Options) (*Source, error) {
-	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	s := &Source{
 		Options: o, batches: make(chan bridge.Batch), stop: stop, done: make(chan struct{}), subscribed: make(chan struct{}),
 		errorLog: rate.Sometimes{Interval: 10 * time.Second},
 	}
-	go s.stayConnected(life)
+	s.running.Go(func() { s.stayConnected(life) })
+	if s.Session != nil {
+		s.running.Go(func() { stop(s.Keep(life)) })
+	}
 	select {
 	case <-s.subscribed:
 		return s, nil
@@ -80,19 +85,20 @@ func Open(ctx context.Context, o Options) (*Source, error) {
 
 func (s *Source) stayConnected(ctx context.Context) {
 	defer close(s.done)
-	for {
+	for ctx.Err() == nil {
 		s.err = s.serve(ctx)
 		if s.up.Store(false); ctx.Err() != nil {
-			return
+			break
 		}
 		s.lastFailure.Store(new(s.err))
 		if _, hopeless := errors.AsType[lasting](s.err); hopeless {
 			return
 		}
 		s.errorLog.Do(func() { s.Log.Warn("waiting for the MQTT broker", "addr", s.Addr, "err", s.err) })
-		if backoff.Sleep(ctx, reconnectAfter) != nil {
-			return
-		}
+		_ = backoff.Sleep(ctx, reconnectAfter)
+	}
+	if s.err = context.Cause(ctx); !errors.Is(s.err, context.Canceled) {
+		s.lastFailure.Store(new(s.err))
 	}
 }
 
@@ -110,8 +116,8 @@ func (s *Source) Receive(ctx context.Context) (bridge.Batch, error) {
 
 // Close disconnects. The session stays.
 func (s *Source) Close() {
-	s.stop()
-	<-s.done
+	s.stop(nil)
+	s.running.Wait()
 }
 
 // Report gives the source's metrics to a scrape.

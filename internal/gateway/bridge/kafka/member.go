@@ -1,0 +1,191 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/terntables/tern/internal/gateway/bridge"
+)
+
+// member is one life of a bridge in its group. Its client follows each topic under one ID, so a topic that is made again takes a new member.
+type member struct {
+	*Source
+	client   *kgo.Client
+	inflater inflater
+	stop     context.CancelFunc
+	// fit ends when the member has to be replaced, and says why.
+	fit    context.Context
+	retire context.CancelCauseFunc
+
+	received, acked atomic.Int64        // Batches.
+	committing      *semaphore.Weighted // Keeps the commits in order.
+
+	mu       sync.Mutex // Guards the fields below, and those of the tenures.
+	topicIDs map[string]topicID
+	tenures  map[partition]*tenure
+}
+
+type partition struct {
+	topic  string
+	number int32
+}
+
+// tenure lasts from when a partition's offset is fetched until the partition is taken away.
+type tenure struct {
+	bridge.Tenure
+	memberID string // That the partition was given to.
+	// next is the first message that has not been acknowledged. Its offset is negative until that is known.
+	next      kgo.EpochOffset
+	committed int64
+}
+
+// join gives the source a new member.
+func (s *Source) join() error {
+	options, err := s.clientOptions()
+	if err != nil {
+		return err
+	}
+	life, stop := context.WithCancel(s.life)
+	m := &member{Source: s, stop: stop, committing: semaphore.NewWeighted(1), topicIDs: map[string]topicID{}, tenures: map[partition]*tenure{}}
+	m.fit, m.retire = context.WithCancelCause(life)
+	options = append(options, kgo.WithContext(life), kgo.WithDecompressor(&m.inflater), kgo.WithHooks(m, &m.inflater))
+	if s.Group != "" {
+		options = append(options, kgo.ConsumerGroup(s.Group), kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatEvery),
+			kgo.BlockRebalanceOnPoll(), // So a record is given the tenure that it was fetched in.
+			kgo.DisableAutoCommit(), kgo.OnOffsetsFetched(m.takeOver), kgo.AdjustFetchOffsetsFn(m.startsOf),
+			kgo.OnPartitionsRevoked(m.handOver), kgo.OnPartitionsLost(m.forget))
+	}
+	if _, err := kgo.NewClient(options...); err != nil {
+		stop()
+		return err
+	}
+	s.member.Store(m)
+	go m.keepCommitting(life)
+	return nil
+}
+
+// OnNewClient implements [kgo.HookNewClient], which comes before any other call from the client.
+func (m *member) OnNewClient(client *kgo.Client) { m.client = client }
+
+// receive fails if the member is no longer fit.
+func (m *member) receive(ctx context.Context) (bridge.Batch, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.fit, cancel)()
+	defer m.client.AllowRebalance()
+	for ; ; m.client.AllowRebalance() {
+		fetches := m.client.PollRecords(ctx, bridge.BatchMessages)
+		for _, fetch := range fetches {
+			for _, topic := range fetch.Topics {
+				m.noteID(topic.Topic, topic.TopicID)
+			}
+		}
+		if err := errors.Join(ctx.Err(), m.fit.Err()); err != nil {
+			return bridge.Batch{}, err
+		}
+		for _, failure := range fetches.Errors() {
+			if isLasting(failure.Err) {
+				return bridge.Batch{}, fmt.Errorf("reading %s from Kafka: %w", strings.Join(m.Topics, ", "), failure.Err)
+			} else if !errors.Is(failure.Err, errInflated) {
+				m.errorLog.Do(func() {
+					m.Log.Warn("reading from Kafka", "topic", failure.Topic, "partition", failure.Partition, "err", failure.Err)
+				})
+			}
+		}
+		if fetches.NumRecords() > 0 {
+			return m.batchOf(fetches), nil
+		}
+	}
+}
+
+func (m *member) batchOf(fetches kgo.Fetches) bridge.Batch {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	messages, ends := make([]bridge.Message, 0, fetches.NumRecords()), map[*tenure]kgo.EpochOffset{}
+	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
+		t := m.tenures[partition{p.Topic, p.Partition}]
+		if m.Group == "" {
+			t = new(tenure)
+		}
+		if len(p.Records) == 0 || t == nil {
+			return
+		}
+		if t.next.Offset < 0 {
+			t.next.Offset = p.Records[0].Offset
+		}
+		for _, r := range p.Records {
+			if !r.Attrs.IsControl() {
+				messages = append(messages, bridge.Message{
+					Topic: r.Topic, Value: r.Value, Key: r.Key, Time: r.Timestamp, Partition: r.Partition, Offset: r.Offset, Tenure: &t.Tenure,
+				})
+			}
+		}
+		last := p.Records[len(p.Records)-1]
+		ends[t] = kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}
+	})
+	m.received.Add(1)
+	return bridge.Batch{Messages: messages, Ack: func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		for t, end := range ends {
+			t.next = end
+		}
+		m.acked.Add(1)
+	}}
+}
+
+// handOver first lets the batches under way finish, so that the next owner repeats none. If the cluster is down, it does not wait for it.
+func (m *member) handOver(ctx context.Context, client *kgo.Client, revoked map[string][]int32) {
+	if len(revoked) == 0 {
+		return
+	}
+	for received, began := m.received.Load(), time.Now(); m.acked.Load() < received && time.Since(began) < bridge.StopGrace && ctx.Err() == nil; {
+		time.Sleep(5 * time.Millisecond)
+	}
+	if err := m.commit(ctx, uncommitted); err != nil {
+		m.Log.Warn("the last offsets are not committed, so their messages will be written again", "err", err)
+	}
+	m.forget(ctx, client, revoked)
+}
+
+func (m *member) forget(_ context.Context, _ *kgo.Client, lost map[string][]int32) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for topic, numbers := range lost {
+		for _, number := range numbers {
+			m.end(partition{topic, number})
+		}
+	}
+}
+
+func (m *member) forgetAll() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for p := range m.tenures {
+		m.end(p)
+	}
+}
+
+// end needs m.mu.
+func (m *member) end(p partition) {
+	if t := m.tenures[p]; t != nil {
+		t.End()
+		delete(m.tenures, p)
+	}
+}
+
+// leave hands all the partitions over.
+func (m *member) leave() {
+	defer m.forgetAll()
+	defer m.stop()
+	defer time.AfterFunc(closeGrace, m.stop).Stop()
+	m.client.CloseAllowingRebalance()
+}

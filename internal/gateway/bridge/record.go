@@ -1,0 +1,119 @@
+package bridge
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// The record is one row. It has a column for each session, and versionColumn, which no session's name can be. See docs/formats/sessions.md.
+var recordKey, versionColumn = []byte("sessions"), []byte{}
+
+// record is what a table's MQTT bridges know of each other.
+type record struct {
+	version  []byte // Random, and new with each change of sessions. Nil before the first.
+	sessions map[string]entry
+	seen     map[string]tern.Timestamp // When each session last had a bridge, unless that is long ago.
+}
+
+// entry describes one session.
+type entry struct {
+	Broker  string  `json:"broker"`
+	Mapping string  `json:"mapping"`
+	Filters filters `json:"filters"`
+	// Granted are the filters of the last subscription that the broker has confirmed, and Former all others that the session may have had.
+	Granted filters `json:"granted,omitempty"`
+	Former  filters `json:"former,omitempty"`
+	// Holder is random. A bridge changes it after each connection to the broker, before it writes any message of that.
+	Holder string `json:"holder"`
+	// Turn, unless it is empty, is random, and says that the session's peers are to wait.
+	Turn string `json:"turn,omitempty"`
+	// Wants is the Turn that the session is waiting for. A peer that comes later lets it go first.
+	Wants string `json:"wants,omitempty"`
+}
+
+// overlaps reports whether two sessions may get one message, and make the same row of it.
+// Their brokers play no part, since one may have many addresses.
+func (e entry) overlaps(other entry) bool {
+	return e.Mapping == other.Mapping && slices.ContainsFunc(other.Filters, e.Filters.match)
+}
+
+// read waits while the cluster is down.
+func (s *Session) read(ctx context.Context) (*record, error) {
+	var row tern.Row
+	err := s.bridge.persist(ctx, func() (err error) {
+		row, err = s.bridge.Client.Table(s.table).Get(ctx, recordKey, tern.Where(tern.Newest(1)))
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading table %s: %w", s.table, err)
+	}
+	r := &record{sessions: map[string]entry{}, seen: map[string]tern.Timestamp{}}
+	for _, c := range row.Cells {
+		switch name := string(c.Qualifier); {
+		case c.Family == wire.RecentFamily:
+			r.seen[name] = c.Timestamp
+		case name == string(versionColumn):
+			r.version = c.Value
+		default:
+			var e entry
+			if err := json.Unmarshal(c.Value, &e); err != nil {
+				return nil, fmt.Errorf("table %s has a bad record of session %q: %w", s.table, name, err)
+			}
+			r.sessions[name] = e
+		}
+	}
+	return r, nil
+}
+
+// update stores the entries that change returns, unless the record has changed since it was read.
+// If it has, or the outcome is unknown, it calls change again, which must then know its own work.
+func (s *Session) update(ctx context.Context, change func(*record) (map[string]entry, error)) error {
+	for pause := new(backoff.Backoff); ; {
+		r, err := s.read(ctx)
+		if err != nil {
+			return err
+		}
+		changed, err := change(r)
+		if err != nil || len(changed) == 0 {
+			return err
+		}
+		stored, err := s.store(ctx, r, changed)
+		if err != nil {
+			err = s.bridge.waitOut(ctx, pause, err)
+		} else if stored {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("writing to table %s: %w", s.table, err)
+		}
+	}
+}
+
+func (s *Session) store(ctx context.Context, read *record, changed map[string]entry) (stored bool, _ error) {
+	puts := []tern.Mutation{tern.Put(wire.SessionFamily, versionColumn, 0, []byte(rand.Text())), s.sign()}
+	for name, e := range changed {
+		text, err := json.Marshal(e)
+		if err != nil {
+			return false, err
+		}
+		puts = append(puts, tern.Put(wire.SessionFamily, []byte(name), 0, text))
+	}
+	table, version := s.bridge.Client.Table(s.table), tern.Column(wire.SessionFamily, versionColumn)
+	if read.version == nil {
+		exists, err := table.CheckAndMutate(ctx, recordKey, version, nil, puts)
+		return !exists, err
+	}
+	return table.CheckAndMutate(ctx, recordKey, tern.Chain(version, tern.Value(read.version)), puts, nil)
+}
+
+// sign returns what says that the session has a bridge now.
+func (s *Session) sign() tern.Mutation {
+	return tern.Put(wire.RecentFamily, []byte(s.Name), tern.ServerTime, nil)
+}

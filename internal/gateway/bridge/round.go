@@ -1,0 +1,92 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/gateway/mapping"
+)
+
+// round is the flights that are written together, in the order of their arrival.
+type round []*flight
+
+// slot is one message of a flight.
+type slot struct {
+	*flight
+	index int
+}
+
+func (s slot) message() *Message { return &s.Messages[s.index] }
+func (s slot) row() *mapping.Row { return &s.rows.rows[s.index] }
+
+// isDue reports whether the message has a row that this bridge is to write.
+func (s slot) isDue() bool {
+	return s.row().Key != nil && !s.done[s.index] && !errors.Is(s.why[s.index], errLeft)
+}
+
+func (r round) slots(yield func(slot) bool) {
+	for _, f := range r {
+		for i := range f.Messages {
+			if !yield(slot{f, i}) {
+				return
+			}
+		}
+	}
+}
+
+// leaveEnded gives up the messages whose tenures have ended.
+func (r round) leaveEnded() {
+	for s := range r.slots {
+		if s.message().Tenure.hasEnded() {
+			s.why[s.index] = errLeft
+		}
+	}
+}
+
+// tenures returns those of the messages that have not been given up.
+func (r round) tenures() map[*Tenure]bool {
+	all, last := map[*Tenure]bool{}, (*Tenure)(nil)
+	for s := range r.slots {
+		if t := s.message().Tenure; t != last && !errors.Is(s.why[s.index], errLeft) {
+			all[t], last = true, t
+		}
+	}
+	return all
+}
+
+// writeRound returns nil once each message is durable, as a row or as a dead letter, or is left to a successor.
+func (b *Bridge) writeRound(ctx context.Context, from Subscription, r round) error {
+	for {
+		var badRun int
+		err := b.session.inTurn(ctx, func(peers peers) error {
+			return b.fences.run(ctx, from, r, func(ctx context.Context) error {
+				return b.session.share(ctx, peers, r, func() (err error) {
+					if err := b.writeRows(ctx, r); err != nil {
+						return fmt.Errorf("writing to table %s: %w", b.Table, err)
+					}
+					badRun, err = b.setAside(ctx, r)
+					return err
+				})
+			})
+		})
+		if !errors.Is(err, ErrAgain) {
+			b.badRun = badRun
+			return err
+		}
+	}
+}
+
+func (b *Bridge) writeRows(ctx context.Context, r round) error {
+	if err := b.putRows(ctx, r); err != nil {
+		return err
+	}
+	var retained []slot
+	for s := range r.slots {
+		if s.message().Retained && s.isDue() {
+			retained = append(retained, s)
+		}
+	}
+	return parallel.Try(ctx, rowCalls, retained, b.fillRow)
+}

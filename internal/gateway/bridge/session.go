@@ -1,0 +1,255 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// signEvery is how often a bridge says in the record that it runs. It also bounds the calls that it can do without.
+const signEvery = 2 * time.Second
+
+// ErrReplaced ends a bridge that has a successor.
+var ErrReplaced = errors.New("another bridge has taken over the session: if both are to run, give each a --client-id of its own")
+
+// Connection is one to an MQTT broker.
+type Connection interface {
+	// Answers reports whether the broker still had the connection at some time after the call began.
+	Answers(context.Context) bool
+}
+
+// Session is a bridge's hold on an MQTT session. The broker gives a session to whoever asks last, and the loser may
+// never hear of it. So each bridge claims the session in the cluster too, where the loser must look before it writes.
+type Session struct {
+	Name string
+
+	bridge  *Bridge
+	table   string
+	own     entry // With what had been granted when the bridge started.
+	refusal error // See MayBegin.
+
+	// judging is held while holder is compared with the record, or changed.
+	judging *semaphore.Weighted
+	holder  string // The latest Holder that is known not to be a successor's.
+
+	mu               sync.Mutex // Guards the fields below.
+	current, claimed Connection // The latest, and the latest that has been claimed.
+	peers            peers      // As last read.
+	turn             turn       // That of the round under way.
+
+	patience time.Duration // With a peer's turn. Only rounds use it.
+}
+
+// OpenSession prepares for a session at a broker's address. Its name was chosen by the user, or else made from the filters.
+func (b *Bridge) OpenSession(ctx context.Context, broker, name string, chosen bool) (*Session, error) {
+	definition := wire.SessionsTable(b.Table, b.maxBytes)
+	table := tern.Schema{Name: definition.Name, MaxBytes: definition.MaxBytes}
+	for _, f := range definition.Families {
+		table.Families = append(table.Families, tern.Family{Name: f.Family, Rule: f.Rule})
+	}
+	if _, err := b.prepareTable(ctx, table); errors.Is(err, tern.ErrDenied) {
+		return nil, fmt.Errorf("%w\nLet the token write to table %s. If it may, finish upgrading the cluster: the messages wait with the broker", err, b.Table)
+	} else if err != nil {
+		return nil, fmt.Errorf("preparing table %s: %w", table.Name, err)
+	}
+	s := &Session{Name: name, bridge: b, table: table.Name, judging: semaphore.NewWeighted(1), patience: leastPatience}
+	r, err := s.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	old := r.sessions[name]
+	keyAndTime, _, _ := strings.Cut(b.Mapping.String(), ", family ")
+	s.own = entry{Broker: broker, Mapping: strings.ToLower(keyAndTime) + ", family " + b.family, Granted: old.Granted}
+	for _, topic := range b.Topics {
+		s.own.Filters = append(s.own.Filters, topic.Filter)
+	}
+	s.own.Filters = slices.Compact(slices.Sorted(slices.Values(s.own.Filters)))
+	s.own.Former = slices.DeleteFunc(slices.Concat(old.Former, old.Filters), func(f string) bool { return slices.Contains(s.own.Filters, f) })
+	if b.session = s; old.Holder == "" {
+		err = s.findAbandoned(ctx, r, chosen)
+	}
+	return s, err
+}
+
+// findAbandoned looks, at a session's first start, for those that the bridge may have had under other flags.
+func (s *Session) findAbandoned(ctx context.Context, before *record, chosen bool) error {
+	later := sync.OnceValues(func() (*record, error) {
+		_ = backoff.Sleep(ctx, 2*signEvery) // The read fails too.
+		return s.read(ctx)
+	})
+	for _, name := range slices.Sorted(maps.Keys(before.sessions)) {
+		e := before.sessions[name]
+		if chosen || e.Broker != s.own.Broker || !e.overlaps(s.own) || slices.Equal(e.Filters, s.own.Filters) {
+			continue
+		}
+		if now, err := later(); err != nil {
+			return err
+		} else if now.seen[name] == before.seen[name] {
+			s.refusal = fmt.Errorf("these topics would begin a new session, and leave behind what is queued in session %s, for %s, which has no bridge.\n"+
+				"To go on with that one under the new topics, add --client-id %[1]s. For a further bridge, add --client-id %[3]s",
+				name, strings.Join(e.Filters, " and "), s.Name)
+			return nil
+		}
+	}
+	if len(before.sessions) > 0 {
+		s.bridge.Log.Warn("this session is new to the table. The broker goes on queueing for the others, so give each a bridge or retire it",
+			"client_id", s.Name, "others", slices.Sorted(maps.Keys(before.sessions)))
+	}
+	return nil
+}
+
+// MayBegin fails if the session must not be begun, should the broker not have it yet.
+func (s *Session) MayBegin() error { return s.refusal }
+
+// FormerFilters returns those that the session may still have at the broker, and must lose.
+func (s *Session) FormerFilters() []string { return s.own.Former }
+
+// HasNewFilters reports whether the bridge has a filter that the session did not have when it started.
+func (s *Session) HasNewFilters() bool {
+	return slices.ContainsFunc(s.own.Filters, func(f string) bool { return !slices.Contains(s.own.Granted, f) })
+}
+
+// HasHad reports whether the session was subscribed to a topic when the bridge started.
+func (s *Session) HasHad(topic string) bool { return s.own.Granted.match(topic) }
+
+// Granted notes that the broker has confirmed the filters. If that fails, a later bridge only takes more retained messages.
+func (s *Session) Granted(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, signEvery)
+	defer cancel()
+	_ = s.update(ctx, func(r *record) (map[string]entry, error) {
+		e := r.sessions[s.Name]
+		if slices.Equal(e.Granted, e.Filters) || !slices.Equal(e.Filters, s.own.Filters) {
+			return nil, nil
+		}
+		e.Granted = e.Filters
+		return map[string]entry{s.Name: e}, nil
+	})
+}
+
+func (s *Session) connections() (current, claimed Connection) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.current, s.claimed
+}
+
+// BeforeConnecting fails if the bridge has a successor, from which it would take the session back.
+// A bridge that has been connected does not wait long for the cluster, since the broker may need its subscription again.
+func (s *Session) BeforeConnecting(ctx context.Context) error {
+	if _, claimed := s.connections(); claimed == nil {
+		return errOf(s.check(ctx))
+	}
+	ctx, cancel := context.WithTimeout(ctx, signEvery)
+	defer cancel()
+	if _, err := s.check(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// Connected must be called when the broker has given the session to a connection, before any message is taken from that.
+// The first is claimed at once, and fails with ErrAgain if another bridge has connected meanwhile. Later ones are claimed before they are needed.
+func (s *Session) Connected(ctx context.Context, c Connection) error {
+	s.mu.Lock()
+	first := s.claimed == nil
+	s.current = c
+	s.mu.Unlock()
+	if !first {
+		return nil
+	}
+	if err := s.claim(ctx); !errors.Is(err, ErrReplaced) {
+		return err
+	}
+	return ErrAgain
+}
+
+// claim makes the bridge the holder for its latest connection. It succeeds only if nobody else has claimed
+// the session since before that was made, so claims are in the order in which the broker gave the session out.
+func (s *Session) claim(ctx context.Context) error {
+	if current, claimed := s.connections(); current == claimed {
+		return nil
+	}
+	if err := s.judging.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.judging.Release(1)
+	current, _ := s.connections()
+	holder, found := rand.Text(), peers(nil)
+	err := s.update(ctx, func(r *record) (map[string]entry, error) {
+		old, e := r.sessions[s.Name], s.own
+		if found = s.peersIn(r); old.Holder == holder {
+			return nil, nil
+		} else if old.Holder != s.holder {
+			return nil, ErrReplaced
+		}
+		e.Holder, e.Granted = holder, slices.DeleteFunc(old.Granted, func(f string) bool { return !slices.Contains(e.Filters, f) })
+		return map[string]entry{s.Name: e}, nil
+	})
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.holder, s.claimed, s.peers = holder, current, found
+	}
+	return err
+}
+
+// check reads the record, and fails with ErrReplaced if that may name a successor.
+func (s *Session) check(ctx context.Context) (*record, error) {
+	if err := s.judging.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.judging.Release(1)
+	r, err := s.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	holder := r.sessions[s.Name].Holder
+	// If the connection has outlasted another's claim, that was for a session of the same name at another broker.
+	if _, claimed := s.connections(); holder != s.holder && claimed != nil && !claimed.Answers(ctx) {
+		return nil, cmp.Or(ctx.Err(), ErrReplaced)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.holder, s.peers = holder, s.peersIn(r)
+	return r, nil
+}
+
+// Confirm implements [Subscription].
+func (s *Session) Confirm(ctx context.Context) error {
+	s.mu.Lock()
+	turn := s.turn
+	s.mu.Unlock()
+	r, err := s.check(ctx)
+	if err == nil && (!turn.peers.equal(s.peersIn(r)) || turn.id != "" && turn.id != r.sessions[s.Name].Turn) {
+		return ErrAgain
+	}
+	return err
+}
+
+// Keep says in the record that the bridge runs, until ctx ends or the bridge must. It returns why.
+func (s *Session) Keep(ctx context.Context) (err error) {
+	for err == nil && backoff.Sleep(ctx, signEvery) == nil {
+		if _, claimed := s.connections(); claimed == nil {
+			continue
+		}
+		if err = s.claim(ctx); err == nil {
+			_, err = s.check(ctx)
+		}
+		if err == nil {
+			_ = s.bridge.Client.Table(s.table).Apply(ctx, recordKey, s.sign()) // The next makes up for it.
+		}
+	}
+	return cmp.Or(ctx.Err(), err)
+}

@@ -1,0 +1,132 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+)
+
+// leastPatience is how long a bridge waits for a peer's turn to end, before it ends that itself.
+// It doubles while its own turns are ended so, since rounds may be slow for all.
+const leastPatience = time.Second
+
+// peers are the other sessions that may get a session's messages, as its standby does, with their filters.
+type peers map[string]filters
+
+func (p peers) equal(other peers) bool { return maps.EqualFunc(p, other, slices.Equal) }
+
+// turn is a time in which none of a session's peers writes. The fence stops a round whose turn has ended, or that has new peers.
+type turn struct {
+	id    string // Empty if there are no peers.
+	peers peers
+}
+
+func (s *Session) peersIn(r *record) peers {
+	found := peers{}
+	for name, e := range r.sessions {
+		if _, recent := r.seen[name]; recent && name != s.Name && e.overlaps(s.own) {
+			found[name] = e.Filters
+		}
+	}
+	return found
+}
+
+// inTurn calls write in a turn of the session's, which may be nil.
+func (s *Session) inTurn(ctx context.Context, write func(peers) error) error {
+	if s == nil {
+		return write(nil)
+	}
+	if err := s.claim(ctx); err != nil {
+		return err
+	}
+	t, err := s.takeTurn(ctx)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.turn = t
+	s.mu.Unlock()
+	if err = write(t.peers); t.id == "" {
+		return err
+	} else if errors.Is(err, ErrAgain) {
+		s.patience *= 2
+	} else {
+		s.patience = leastPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, leastPatience)
+	defer cancel()
+	_ = s.update(ctx, func(r *record) (map[string]entry, error) { // If this fails, a peer ends the turn.
+		e := r.sessions[s.Name]
+		if e.Turn != t.id {
+			return nil, nil
+		}
+		e.Turn = ""
+		return map[string]entry{s.Name: e}, nil
+	})
+	return err
+}
+
+// takeTurn makes no call for a session that has no peers.
+func (s *Session) takeTurn(ctx context.Context) (t turn, _ error) {
+	s.mu.Lock()
+	alone := len(s.peers) == 0
+	s.mu.Unlock()
+	if alone {
+		return t, nil
+	}
+	w := &waiter{Session: s, want: turn{id: rand.Text()}, met: map[string]time.Time{}}
+	for pause := new(backoff.Backoff); ; {
+		if err := s.update(ctx, w.advance); err != nil || w.has {
+			return w.want, err
+		}
+		if err := pause.Wait(ctx); err != nil {
+			return t, err
+		}
+	}
+}
+
+// waiter is a session on its way to a turn.
+type waiter struct {
+	*Session
+	want turn
+	has  bool
+	met  map[string]time.Time // When it first saw each turn that is ahead of it.
+}
+
+// advance returns the entries that take the turn, or else a place in line.
+func (w *waiter) advance(r *record) (map[string]entry, error) {
+	own := r.sessions[w.Name]
+	if w.want.peers, w.has = w.peersIn(r), true; own.Turn == w.want.id {
+		return nil, nil
+	}
+	inLine, changed := own.Wants != "", map[string]entry{}
+	for name, e := range r.sessions {
+		ahead := e.Turn
+		if ahead == "" && name != w.Name && (!inLine || !w.met[e.Wants].IsZero()) {
+			ahead = e.Wants
+		}
+		if ahead == "" || w.want.peers[name] == nil && name != w.Name {
+			continue
+		}
+		w.met[ahead] = cmp.Or(w.met[ahead], time.Now())
+		e.Turn, e.Wants = "", ""
+		changed[name], w.has = e, w.has && time.Since(w.met[ahead]) >= w.patience
+	}
+	switch {
+	case w.has:
+		own.Turn, own.Wants = w.want.id, ""
+	case inLine:
+		return nil, nil
+	default:
+		clear(changed)
+		own.Wants = w.want.id
+	}
+	changed[w.Name] = own
+	return changed, nil
+}

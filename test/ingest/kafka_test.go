@@ -1,0 +1,120 @@
+package ingest
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/gateway/bridge/kafka"
+)
+
+// noise does not compress.
+func noise(length int) string {
+	raw := make([]byte, length)
+	_, _ = rand.Read(raw)
+	return base64.StdEncoding.EncodeToString(raw)[:length]
+}
+
+// committed sums a group's offsets.
+func (k *kafkaBroker) committed(group string) (sum int) {
+	offsets, _ := kadm.NewClient(k.client).FetchOffsets(k.Context(), group)
+	offsets.Each(func(o kadm.OffsetResponse) { sum += max(int(o.At), 0) })
+	return sum
+}
+
+func (k *kafkaBroker) remakeTopic() {
+	admin := kadm.NewClient(k.client)
+	_, err := admin.DeleteTopic(k.Context(), "fleet")
+	testkit.Check(k, err)
+	k.until("the topic is made again", func() bool {
+		_, err := admin.CreateTopic(k.Context(), 1, 1, nil, "fleet")
+		return err == nil
+	})
+	k.until("the broker has the new topic", func() bool {
+		k.client = k.newClient()
+		ends, err := kadm.NewClient(k.client).ListEndOffsets(k.Context(), "fleet")
+		end, found := ends.Lookup("fleet", 0)
+		return err == nil && found && end.Err == nil && end.Offset == 0
+	})
+}
+
+// B219 and B286.
+func TestBugATopicThatIsMadeAgainOrGrowsIsReadWhole(t *testing.T) {
+	t.Parallel()
+	kafka, r := startKafka(t, kafkaOptions{}), newSmallRig(t)
+	command := kafka.command() + " --group g"
+	b := r.bridge("%s", command)
+	r.send(kafka.publish, "a", 100, "a")
+	b.until("all is committed", func() bool { return kafka.committed("g") == 100 })
+	b.stop()
+
+	t.Log("the bridge's last commit reaches Kafka after the topic has been made again")
+	late, err := kadm.NewClient(kafka.client).FetchOffsets(t.Context(), "g")
+	testkit.Check(t, err)
+	kafka.remakeTopic()
+	r.send(kafka.publish, "b", 150, "b")
+	testkit.Check(t, kadm.NewClient(kafka.client).CommitAllOffsets(t.Context(), "g", late.Offsets()))
+	b = r.bridge("%s", command)
+	b.until("all is committed", func() bool { return kafka.committed("g") == 150 })
+	testkit.Equal(t, "the rows of the second topic", r.having("b"), 150)
+
+	t.Log("the topic is made again under a running bridge")
+	kafka.remakeTopic()
+	r.send(kafka.publish, "c", 200, "c")
+	b.until("the third topic is written", func() bool { return r.having("c") == 200 })
+
+	t.Log("it gets another partition")
+	_, err = kadm.NewClient(kafka.client).CreatePartitions(t.Context(), 1, "fleet")
+	testkit.Check(t, err)
+	kafka.until("the partition takes a message", func() bool {
+		record := &kgo.Record{Partition: 1, Value: reading("d", nine, `"d"`).value}
+		return kafka.newClient(kgo.RecordPartitioner(kgo.ManualPartitioner())).ProduceSync(t.Context(), record).FirstErr() == nil
+	})
+	b.until("that is written", func() bool { return r.having("d") == 1 })
+}
+
+// B267. The backlog has 400 MB, and fits one fetch.
+func TestBugACompressedBacklogIsInflatedALittleAtATime(t *testing.T) {
+	broker := startKafka(t, kafkaOptions{partitions: 4})
+	broker.client = broker.newClient(kgo.ProducerBatchCompression(kgo.ZstdCompression()))
+	const messages = 4000
+	value, backlog := []byte(strings.Repeat("0", 100_000)), []message(nil)
+	for i := range messages {
+		backlog = append(backlog, message{fmt.Sprint(i), value})
+	}
+	testkit.Check(t, broker.publish(t.Context(), backlog...))
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // Pools take two.
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc >> 20)
+	}
+	before := heap()
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	from, err := kafka.Open(ctx, kafka.Options{Brokers: []string{broker.addr}, Topics: []string{"fleet"}, Group: "g", Log: slog.New(slog.DiscardHandler)})
+	testkit.Check(t, err)
+	defer from.Close()
+	next := map[int32]int64{}
+	for got := 0; got < messages; {
+		batch, err := from.Receive(ctx)
+		testkit.Check(t, err)
+		if got == 0 && heap()-before > 80 {
+			t.Errorf("the first fetch takes %d MiB", heap()-before)
+		}
+		for _, m := range batch.Messages {
+			testkit.Equal(t, "the offset", m.Offset, next[m.Partition])
+			next[m.Partition], got = m.Offset+1, got+1
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package ingest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/testkit"
+)
+
+// B226.
+func TestBugAReplayLetsNoOlderValueWin(t *testing.T) {
+	withEachBroker(t, func(r *rig, command string, publish publisher) {
+		const zoneless, replay = "2027-01-08 09:00", "ingest replay readings --key {device}#{time} --time-zone UTC"
+		b, messages := r.bridge("%s", command), []message(nil)
+		for i := range 40 {
+			both, one := fmt.Sprint("both", i), fmt.Sprint("one", i)
+			messages = append(messages, reading(both, zoneless, `"draft"`), reading(both, zoneless, `"final"`),
+				reading(one, zoneless, `"letter"`), reading(one, nine, `"final"`))
+		}
+		testkit.Check(r, publish(r.Context(), messages...))
+		b.until("all are settled", func() bool { return b.written() == 40 })
+		b.stop()
+		r.tern(replay).exits(1, "Wrote 80 messages")
+		testkit.Equal(r, "the corrections", r.having("final"), 80)
+		reasons, letters := r.letters()
+		testkit.Equal(r, "the letters that stay", letters, 40)
+		contains(r, reasons[string(messages[2].value)], "another value", "--overwrite")
+		r.tern(replay+" --overwrite").exits(0, "Wrote 40 messages")
+		testkit.Equal(r, "the rows that are overwritten", r.having("letter"), 40)
+	})
+}
+
+// B285 and B270.
+func TestBugExpiredMessagesStopNoBridgeAndDoNotStay(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newRig(t, local.Options{Servers: 1})
+	r.tern("table create readings r:age=2s").exits(0)
+	b, publish := r.bridge("%s --max-bad 10", mosquitto.command()), mosquitto.publisher()
+	for i := range 30 { // An empty one clears a retained message.
+		testkit.Check(t, publish(t.Context(), reading(fmt.Sprint(i), time.Now().Add(-time.Hour).Format(time.RFC3339), i), message{fmt.Sprint(i), nil}))
+	}
+	b.until("all are set aside", func() bool { return b.metric(`tern_ingest_set_aside_total{reason="expired"}`) == 30 })
+	b.until("the letters have expired", func() bool {
+		_, letters := r.letters()
+		return letters == 0
+	})
+}

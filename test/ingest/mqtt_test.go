@@ -1,0 +1,131 @@
+package ingest
+
+import (
+	"regexp"
+	"syscall"
+	"testing"
+
+	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/testkit"
+)
+
+// newWriteOnlyRig also returns the flags of a bridge whose token has the least rights that the manual names.
+func newWriteOnlyRig(t *testing.T) (r *rig, flags string) {
+	r = newRig(t, local.Options{Servers: 1, Secure: true})
+	r.tern("table create readings r").exits(0)
+	r.tern("table create readings-dead-letters message").exits(0)
+	r.tern("token create bridge --write readings,readings-dead-letters --out token").exits(0)
+	return r, " --token-file token"
+}
+
+// commandFor is command with other flags for the topics.
+func (m *mqttBroker) commandFor(flags string) string {
+	return "ingest mqtt readings --key {device}#{time} --broker tcp://" + m.addr + " " + flags
+}
+
+// B222 and B288.
+func TestBugChangedTopicsLeaveNoQueueAndNoFilterBehind(t *testing.T) {
+	t.Parallel()
+	mosquitto := startMosquitto(t, "", "")
+	r, token := newWriteOnlyRig(t)
+	fleet, vans := mosquitto.publisher(), mosquitto.publisherTo("vans/", false)
+	one, both := mosquitto.command()+token, mosquitto.command()+token+" --topic vans/{device}"
+	b := r.bridge("%s", one)
+	b.stop()
+	session := regexp.MustCompile(`client_id=(\S+)`).FindStringSubmatch(b.output())[1]
+	r.send(fleet, "truck", 50, "queued")
+	for range 2 { // The first refusal begins no session.
+		r.tern("%s --timeout 1m", both).exits(1, "add --client-id "+session)
+	}
+	b = r.bridge("%s --client-id %s", both, session)
+	r.send(vans, "van", 5, "wanted")
+	b.until("both filters are written", func() bool { return r.having("queued") == 50 && r.having("wanted") == 5 })
+	b.stop()
+
+	r.send(vans, "van", 30, "late")
+	b = r.bridge("%s --client-id %s --max-bad 10", one, session)
+	b.until("what was queued under the former filter is set aside", func() bool { return b.metric(`tern_ingest_set_aside_total{reason="bad"}`) == 30 })
+	b.stop() // So the broker has taken all that it sent.
+	r.send(vans, "van", 30, "unwanted")
+	r.send(fleet, "last", 1, "last")
+	b = r.bridge("%s --client-id %s", one, session)
+	b.until("the bridge has caught up", func() bool { return b.written() == 1 })
+	_, letters := r.letters()
+	testkit.Equal(t, "the dead letters", letters, 30)
+	r.tern("ingest replay readings --key {device}#{time}").exits(1, "Wrote 0 messages")
+	testkit.Equal(t, "the rows of the former filter", r.having("late")+r.having("unwanted"), 0)
+}
+
+// B223.
+func TestBugARetainedMessageUndoesNothing(t *testing.T) {
+	t.Parallel()
+	mosquitto := startMosquitto(t, "", "")
+	r, token := newWriteOnlyRig(t)
+	publish := mosquitto.publisher()
+	b := r.bridge("%s", mosquitto.commandFor("--client-id a --topic fleet/+"+token))
+	r.send(mosquitto.publisherTo("fleet/", true), "truck", 20, "draft")
+	r.send(mosquitto.publisherTo("fleet/far/", true), "van", 5, "retained")
+	r.send(publish, "truck", 20, "final")
+	b.passes(publish)
+	b.stop()
+	r.tern("delete readings truck0" + nineInKey).exits(0)
+
+	b = r.bridge("%s", mosquitto.commandFor("--client-id a --topic fleet/#"+token))
+	b.until("the new topics' messages are written", func() bool { return r.having("retained") == 5 })
+	b.passes(publish)
+	testkit.Equal(t, "the drafts after a wider filter", r.having("draft"), 0)
+	r.bridge("%s", mosquitto.commandFor("--client-id b --topic fleet/#"+token)).passes(publish)
+	testkit.Equal(t, "the corrections after a new session", r.having("final"), 19)
+}
+
+// B225.
+func TestBugAStandbyThatIsBehindUndoesNothing(t *testing.T) {
+	t.Parallel()
+	mosquitto := startMosquitto(t, "", "")
+	r, token := newWriteOnlyRig(t)
+	start := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command()+token, name) }
+	first, standby, publish := start("first"), start("standby"), mosquitto.publisher()
+	change := func(by runningBridge, prefix string) {
+		before := by.written()
+		r.send(publish, prefix, 10, "draft")
+		r.send(publish, prefix, 10, "final")
+		by.until("the bridge has written all", func() bool { return by.written() == before+20 })
+		r.tern("delete readings %s0%s", prefix, nineInKey).exits(0)
+		r.tern("put readings %s1%s r:v=mended --timestamp %s", prefix, nineInKey, nine).exits(0)
+	}
+	catchesUp := func(want string, b runningBridge, messages int) {
+		b.until("the bridge has caught up", func() bool { return b.written() == messages })
+		testkit.Equal(t, "the rows", r.cells(), want)
+	}
+
+	standby.stop()
+	change(first, "stopped")
+	want := r.cells()
+	standby = start("standby")
+	catchesUp(want, standby, 20)
+
+	first.signal(syscall.SIGSTOP)
+	change(standby, "frozen")
+	want = r.cells()
+	first.signal(syscall.SIGCONT)
+	catchesUp(want, first, 40)
+}
+
+func TestAWriterGetsTheTableOfSessionsAndNoMore(t *testing.T) {
+	t.Parallel()
+	r, token := newWriteOnlyRig(t)
+	r.tern("table create other r").exits(0)
+	r.tern("table alter readings --max-bytes 1GiB").exits(0)
+	r.tern("table create readings.mqtt-sessions own --max-bytes 1GiB%s", token).exits(0)
+	made, err := r.client.DescribeTable(t.Context(), "readings.mqtt-sessions")
+	testkit.Check(t, err)
+	if len(made.Families) != 2 || made.MaxBytes != 1<<30 {
+		t.Errorf("the writer has made %+v", made)
+	}
+	r.tern("scan readings.mqtt-sessions%s", token).exits(0)
+	for _, command := range []string{
+		"scan readings", "table create other.mqtt-sessions r", "table create readings.mqtt-sessions.mqtt-sessions r", "table alter readings.mqtt-sessions --add more",
+	} {
+		r.tern("%s", command+token).exits(1, "is without")
+	}
+}
