@@ -668,3 +668,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2286](2286-b286-a-remade-topic-was-never-read.md) B286: A remade topic was never read, and a new partition only late
 - [2287](2287-b287-a-slow-or-large-fetch.md) B287: A slow or large fetch was repeated for ever
 - [2288](2288-b288-a-removed-filter.md) B288: A filter that was removed still wrote rows
+- [2215](2215-b215-unread-notes-lost-a-write.md) B215: a witness that could not read its notes reported none
+- [2276](2276-b276-a-storage-node-started-slowly.md) B276: a storage node took minutes to start

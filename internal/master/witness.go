@@ -22,15 +22,15 @@ func (m *master) bearWitness(ctx context.Context, calls *rpc.Server) (handIn fun
 	var fenced sync.Map // Its keys are incarnations.
 	storerpc.Fence.Handle(calls, func(_ context.Context, r *storerpc.FenceRequest) (*storerpc.FenceReply, error) {
 		fenced.Store(r.Name.File.Writer, nil)
-		return &storerpc.FenceReply{Noted: book.Of(r.Name), Masters: m.countMembers()}, nil
+		noted, unread := book.Of(r.Name)
+		return &storerpc.FenceReply{Noted: noted, Masters: m.countMembers()}, unread
 	})
 	var fates *registry.Mirror[registry.Incarnation]
 	if m.Notes == nil || backoff.Until(ctx, func() (err error) { fates, err = m.Registry.MirrorIncarnations(ctx); return err }) != nil {
 		return func() {}
 	}
-	entries, err := m.Notes.List()
-	if err := errors.Join(err, book.Load(entries)); err != nil {
-		m.Log.Warn("cannot read the notes of earlier runs", "error", err)
+	if err := book.Load(ctx); err != nil {
+		m.Log.Warn("cannot read the notes of earlier runs, so a recovery that needs them will wait", "error", err)
 	}
 	storerpc.Witness.Handle(calls, func(ctx context.Context, r *storerpc.WitnessRequest) (*storerpc.WitnessReply, error) {
 		if err := book.Keep(ctx, r.Name, r.Synced); err != nil {

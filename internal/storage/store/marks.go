@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/storefmt"
 )
@@ -95,8 +96,17 @@ func (m *mark) finish() {
 
 // marked is what the mark of an earlier run says.
 type marked struct {
-	bytes int64
-	final bool
+	bytes  int64
+	final  bool
+	unread bool // It may say more.
+}
+
+// most returns a bound on what the run acknowledged.
+func (m marked) most() int64 {
+	if m.unread {
+		return anyLength
+	}
+	return m.bytes
 }
 
 // readMark returns the highest of the sound slots, or zero.
@@ -134,11 +144,33 @@ func (s *store) learnMarks(ctx context.Context, entries []disk.Entry) error {
 		}
 		m, err := readMark(s.FS, e.Name)
 		if err != nil {
+			m = marked{bytes: m.bytes, unread: true}
 			s.Log.Warn("cannot read how much of a log this node had synced", "file", e.Name, "error", err)
 		}
 		s.marks[name] = m
 	}
 	return s.removeLeftOverMarks(ctx)
+}
+
+// keepLearningMarks tries those that could not be read until they have been, or are gone.
+func (s *store) keepLearningMarks(ctx context.Context) {
+	for {
+		s.mu.Lock()
+		unread := maps.Clone(s.marks)
+		s.mu.Unlock()
+		maps.DeleteFunc(unread, func(_ storefmt.Name, m marked) bool { return !m.unread })
+		if len(unread) == 0 || backoff.Sleep(ctx, replayEvery) != nil {
+			return
+		}
+		for name := range unread {
+			m, err := readMark(s.FS, markName(name))
+			s.mu.Lock()
+			if known, kept := s.marks[name]; kept && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+				s.marks[name] = marked{bytes: max(known.bytes, m.bytes), final: m.final}
+			}
+			s.mu.Unlock()
+		}
+	}
 }
 
 // removeLeftOverMarks removes those that a deletion has left behind. While the registry has a segment, a mark without it shows a loss.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/journal"
 	"github.com/terntables/tern/internal/storage/storefmt"
@@ -26,6 +27,8 @@ const (
 	replayEvery = 2 * time.Second
 	// setAsideAfter is how long a journal whose mark cannot be read is tried, at least.
 	setAsideAfter = 2 * time.Minute
+	// restoresAtOnce lets the syncs of a journal's segments share the disk's flushes. It may have hundreds, which take three each.
+	restoresAtOnce = 16
 	// anyLength is the mark of a segment of which the node may have lost any record.
 	anyLength = math.MaxInt64
 )
@@ -80,9 +83,9 @@ func (s *store) checkTailReplayed(name storefmt.Name, end int64) (err error) {
 // mostSynced needs s.mu.
 func (s *store) mostSynced(name storefmt.Name) int64 {
 	if seg := s.segments[name]; seg != nil {
-		return max(seg.synced, s.marks[name].bytes)
+		return max(seg.synced, s.marks[name].most())
 	}
-	return s.marks[name].bytes
+	return s.marks[name].most()
 }
 
 func (s *store) errUnreplayed(u *unreplayed, name storefmt.Name) error {
@@ -174,8 +177,10 @@ func (s *store) forgetJournal(u *unreplayed) {
 // Damaged records are lost, which the marks show. But the journal is kept while it may be all that has a segment's bytes.
 func (s *store) replay(u *unreplayed) (failure error) {
 	contents, unread := journal.Read(s.FS, u.id)
-	for _, name := range s.learnContents(u, contents, unread) {
-		if err := cmp.Or(s.restore(name, contents), unread); err != nil {
+	names := s.learnContents(u, contents, unread)
+	restored := parallel.Map(restoresAtOnce, names, func(name storefmt.Name) error { return s.restore(name, contents) })
+	for i, name := range names {
+		if err := cmp.Or(restored[i], unread); err != nil {
 			failure = err
 			continue
 		}

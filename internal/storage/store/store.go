@@ -135,6 +135,7 @@ func Run(ctx context.Context, c Config) error {
 	if err == nil {
 		serving.Go(func() { s.server().Serve(ctx, c.Listener) })
 		serving.Go(func() { s.keepJournal(ctx) })
+		serving.Go(func() { s.keepLearningMarks(ctx) })
 		serving.Go(func() { s.scrub(ctx) })
 		serving.Go(func() { s.notes.KeepHandingIn(ctx) })
 		err = s.stayRegistered(ctx, func() {
@@ -152,6 +153,7 @@ func Run(ctx context.Context, c Config) error {
 }
 
 func (s *store) start(ctx context.Context) error {
+	done := s.timeSteps()
 	var counted uint64
 	var cluster string
 	var before registry.Store
@@ -178,6 +180,7 @@ func (s *store) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	done("asking the masters")
 	if before.Run != 0 && before.Domain != s.Domain {
 		return errs.New(errs.Precondition,
 			"storage node %q belongs to failure domain %q, not %q: start it in that domain, or under a new name with an empty folder",
@@ -198,15 +201,18 @@ func (s *store) start(ctx context.Context) error {
 	if err := s.learnMarks(ctx, entries); err != nil {
 		return err
 	}
+	done("reading the folder")
 	if err := s.replayJournals(ctx, entries); err != nil {
 		return err
 	}
-	if err := s.notes.Load(entries); err != nil {
-		s.Log.Warn("cannot read the notes of earlier runs", "error", err)
+	done("replaying journals")
+	if err := s.notes.Load(ctx); err != nil {
+		s.Log.Warn("cannot read the notes of earlier runs, so a recovery that needs them will wait", "error", err)
 	}
 	if err := s.insist(ctx, func() error { return s.notes.HandIn(ctx) }); err != nil {
 		return err
 	}
+	done("handing in notes")
 	if err := s.measure(); err != nil {
 		return err
 	}
@@ -217,7 +223,19 @@ func (s *store) start(ctx context.Context) error {
 		return err
 	}
 	s.beginCatchingUp(ctx, before)
+	done("recognizing the disk")
 	return nil
+}
+
+// timeSteps returns what to call at the end of each step of a start. It logs those that take a second or more.
+func (s *store) timeSteps() (done func(step string)) {
+	began := time.Now()
+	return func(step string) {
+		if took := time.Since(began).Truncate(time.Second); took > 0 {
+			s.Log.Info("a step of this node's start was slow", "step", step, "took", took)
+		}
+		began = time.Now()
+	}
 }
 
 // namesakeWait is how long a start waits to hear from the node's last address, if that was another.

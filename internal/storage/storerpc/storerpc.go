@@ -140,6 +140,8 @@ type FenceReply struct {
 	Final        bool         `cbor:",omitempty"` // That run never acknowledged more, whatever the disk has undone since.
 	// Noted is what the node has borne witness to, and has yet to tell the registry.
 	Noted [registry.Copies]int64
+	// Unread, unless it is empty, says why Noted may lack notes of earlier runs.
+	Unread string `cbor:",omitempty"`
 	// Masters is as in WitnessReply. A master answers a fence with only this and Noted.
 	Masters int `cbor:",omitempty"`
 }

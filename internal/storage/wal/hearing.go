@@ -20,16 +20,10 @@ func (s *sealer) hearWitnesses(ctx context.Context, holders []replicaReport) err
 	if gone < 0 {
 		return nil
 	}
-	var answering []*files.Node
-	for _, t := range holders {
-		if t.err == nil {
-			answering = append(answering, t.node)
-		}
-	}
 	nodes := slices.DeleteFunc(slices.Clone(s.files.View().Nodes), func(n *files.Node) bool {
 		return n.Domain == holders[gone].node.Domain || !mayHaveNotes(s.segment, n)
 	})
-	failures := parallel.Map(listsAtOnce, nodes, func(n *files.Node) error { return s.hearNode(ctx, n, answering) })
+	failures := parallel.Map(listsAtOnce, nodes, func(n *files.Node) error { return s.hearNode(ctx, n) })
 	if s.segment.Masters {
 		failures = append(failures, s.hearMasters(ctx))
 	}
@@ -45,21 +39,19 @@ func mayHaveNotes(seg Segment, n *files.Node) bool {
 	return !n.Lost() && !holds(seg, n)
 }
 
-func (s *sealer) hearNode(ctx context.Context, n *files.Node, answering []*files.Node) error {
+func (s *sealer) hearNode(ctx context.Context, n *files.Node) error {
 	attempt, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
 	reply, err := storerpc.Fence.Call(attempt, s.files.Pool(), n.Addr, &storerpc.FenceRequest{To: n.To, Name: s.name})
-	if ctx.Err() == nil {
-		files.NoteAnswers(append(slices.Clip(answering), n), func(other *files.Node) bool { return other != n || err == nil })
-	}
 	switch {
 	case (err == nil || n.Running()) && n.Unconfirmed() && slices.Contains(s.segment.Witnesses[:], n.Name): // It was named on another folder.
 		return awaited{n.Name, errs.New(errs.Unreachable, "storage node %q may be the only witness of its last records, and has lost its folder: "+
 			"start it on its own disk, or if that is gone for good, run tern forget-disk %s", n.Name, n.Name)}
+	case err == nil && reply.Unread != "":
+		return awaited{n.Name, errs.New(errs.Unreachable, "storage node %q may be the only witness of its last records, and cannot read its notes (%.300s): "+
+			"check its disk, or if they are gone for good, remove that file", n.Name, reply.Unread)}
 	case err == nil:
 		return s.handIn(ctx, reply)
-	case n.Running() && n.OutOfReach() > 0: // It has kept its lease all the while, so it reaches the registry itself.
-		return nil
 	}
 	return awaited{n.Name, errs.New(errs.Unreachable, "storage node %q may be the only witness of its last records: bring that back, "+
 		"or if it is gone for good, run tern forget-store %s (%v)", n.Name, n.Name, err)}

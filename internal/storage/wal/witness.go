@@ -3,6 +3,7 @@ package wal
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -333,25 +334,32 @@ func (w *Writer) tellMasters(ctx context.Context, seg Segment, now registry.Prog
 
 // askMostMasters calls all that run, and returns once most have answered: of those, or of as many as an answer says there are.
 func askMostMasters[Reply any](running []registry.Leader, call func(addr string) (*Reply, error), members func(*Reply) int) ([]*Reply, error) {
-	answers := make(chan *Reply, len(running))
+	type answer struct {
+		reply *Reply
+		err   error
+	}
+	answers := make(chan answer, len(running))
 	for _, m := range running {
 		go func() {
 			reply, err := call(m.Addr)
 			if err != nil {
-				reply = nil
+				err = fmt.Errorf("%s: %w", m.Name, err)
 			}
-			answers <- reply
+			answers <- answer{reply, err}
 		}()
 	}
 	var replies []*Reply
+	var failures string
 	all := len(running)
 	for range running {
-		if reply := <-answers; reply != nil {
-			replies, all = append(replies, reply), max(all, members(reply))
+		if a := <-answers; a.err == nil {
+			replies, all = append(replies, a.reply), max(all, members(a.reply))
+		} else {
+			failures += fmt.Sprintf(" (%.300v)", a.err)
 		}
 		if len(replies) > all/2 {
 			return replies, nil
 		}
 	}
-	return nil, errs.New(errs.Unreachable, "only %d of %d masters have answered", len(replies), all)
+	return nil, errs.New(errs.Unreachable, "only %d of %d masters have answered%s", len(replies), all, failures)
 }

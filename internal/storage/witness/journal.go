@@ -35,6 +35,7 @@ type journal struct {
 	failed func(what any, failures ...error) error
 
 	names  []string // All its files. The last is the one that is open, if any is.
+	listed bool     // The folder has been listed, so a new file overwrites none.
 	number uint64   // Of the latest.
 	open   bool     // The last has all notes that are needed, and no write to it has failed.
 	size   int64    // Of that file.
@@ -57,10 +58,15 @@ func encode(batch notes) []byte {
 	return data
 }
 
-// decode passes over records that are torn or damaged. Each stands alone.
-func decode(data []byte, into notes) error {
+var errDamaged = errors.New("a note in it is damaged")
+
+// decode reads each record alone. It passes over one that lacks its end, which a power cut leaves of a note that was never confirmed.
+func decode(data []byte, into notes) (damage error) {
 	for record := range slices.Chunk(data, recordBytes) {
 		if len(record) < recordBytes || binary.LittleEndian.Uint32(record[checksumAt:]) != crc32.ChecksumIEEE(record[:checksumAt]) {
+			if len(record) == recordBytes && record[recordBytes-1] != 0 {
+				damage = errDamaged
+			}
 			continue
 		}
 		if record[0] != recordVersion {
@@ -77,7 +83,7 @@ func decode(data []byte, into notes) error {
 		}
 		into.add(storefmt.Segment(file, ids.TabletGroup(record[1])), synced)
 	}
-	return nil
+	return damage
 }
 
 func parseNamedNote(name string) (segment storefmt.Name, synced [registry.Copies]int64, ok bool) {
@@ -87,20 +93,28 @@ func parseNamedNote(name string) (segment storefmt.Name, synced [registry.Copies
 	return segment, synced, ok && segment.Segment && fmt.Sprintf(namedNote, synced[0], synced[1], synced[2], rest) == name
 }
 
-// load leaves alone a file that it cannot read, so that a later start may.
-func (j *journal) load(entries []disk.Entry, into notes) (failures error) {
+// load reads the files that it has yet to. One that it cannot read is left alone for the next call, unless it is to be given up.
+func (j *journal) load(into notes, giveUp bool) (failures error) {
+	entries, err := j.folder.List()
+	if err != nil {
+		return err
+	}
+	j.listed = true
 	for _, e := range entries {
+		if slices.Contains(j.names, e.Name) {
+			continue
+		}
 		var number uint64
 		_, _ = fmt.Sscanf(e.Name, journalName, &number)
 		if segment, synced, ok := parseNamedNote(e.Name); ok {
 			into.add(segment, synced)
-			j.names = append(j.names, e.Name)
+			j.names = slices.Insert(j.names, 0, e.Name)
 		} else if fmt.Sprintf(journalName, number) == e.Name {
 			j.number = max(j.number, number)
-			if err := j.read(e, into); err != nil {
+			if err := j.read(e, into); err != nil && !giveUp {
 				failures = errors.Join(failures, fmt.Errorf("reading %s: %w", e.Name, err))
 			} else {
-				j.names = append(j.names, e.Name)
+				j.names = slices.Insert(j.names, 0, e.Name)
 			}
 		}
 	}
@@ -136,6 +150,9 @@ func (j *journal) append(batch notes) error {
 
 // replace begins a new file with all the notes that are needed, and removes the others once that is durable.
 func (j *journal) replace(all notes) error {
+	if !j.listed {
+		return errors.New("the folder of notes cannot be listed")
+	}
 	j.number++
 	name, earlier := fmt.Sprintf(journalName, j.number), j.names
 	j.names, j.size = []string{name}, 0

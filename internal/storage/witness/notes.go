@@ -10,19 +10,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/storefmt"
-)
-
-const (
-	// handInEvery spares the registry. A seal counts on it being short, when it passes over a silent witness that has its lease.
-	handInEvery = time.Second
-	// handInTimeout keeps one call that is lost from holding up the next.
-	handInTimeout = 5 * time.Second
 )
 
 // notes says, for some segments, how many bytes each holder has synced.
@@ -33,12 +26,6 @@ func (n notes) add(segment storefmt.Name, synced [registry.Copies]int64) {
 		synced[i] = max(synced[i], known)
 	}
 	n[segment] = synced
-}
-
-// receipt says that the registry has been told of a note.
-type receipt struct {
-	synced [registry.Copies]int64
-	at     time.Time
 }
 
 // Book is the notes in one folder. It is safe for concurrent use.
@@ -56,8 +43,10 @@ type Book struct {
 	held    notes      // Those that the registry may lack, or lose.
 	unsaved notes      // Those that the journal lacks.
 	asked   uint64     // Counts the calls of Keep.
+	unread  error      // Why held may lack notes of earlier runs.
 
 	receipts map[storefmt.Name]receipt // Of notes that are held. Only HandIn uses it.
+	doubted  map[ids.Log][]uint64      // As in unreadMayMatter, which alone uses it.
 }
 
 // New returns an empty book. It hands a note in again after linger, in case the registry has lost it, and only then drops it.
@@ -69,11 +58,27 @@ func New(folder disk.FS, reg *registry.Registry, linger time.Duration, failed fu
 	}
 }
 
-// Load reads the notes of earlier runs among the folder's entries. It comes before any other call.
-// After an error the book has those that could be read.
-func (b *Book) Load(entries []disk.Entry) error {
+// Load reads the notes of earlier runs. It comes before any other call. After an error the book
+// has those that could be read, and KeepHandingIn tries the others again.
+func (b *Book) Load(ctx context.Context) error {
 	defer b.noted.Raise()
-	return b.journal.load(entries, b.held)
+	return b.load(ctx, false)
+}
+
+func (b *Book) load(ctx context.Context, giveUp bool) error {
+	if err := b.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer b.turn.Release(1)
+	found := notes{}
+	err := b.journal.load(found, giveUp)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for segment, synced := range found {
+		b.held.add(segment, synced)
+	}
+	b.unread = err
+	return err
 }
 
 // Keep returns once a note is durable. All that come during one sync share the next.
@@ -110,66 +115,9 @@ func (b *Book) Keep(ctx context.Context, segment storefmt.Name, synced [registry
 }
 
 // Of returns what the notes say of a segment. One that is no longer kept has reached the registry.
-func (b *Book) Of(segment storefmt.Name) [registry.Copies]int64 {
+// An error says that there may be more, in notes that cannot be read.
+func (b *Book) Of(segment storefmt.Name) ([registry.Copies]int64, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.held[segment]
-}
-
-// HandIn sees to it that the registry has been told of all notes, and removes the journal once none is held. Calls must not overlap.
-func (b *Book) HandIn(ctx context.Context) error {
-	b.mu.Lock()
-	due := maps.Clone(b.held)
-	b.mu.Unlock()
-	for segment, synced := range due {
-		last := b.receipts[segment]
-		again := !last.at.IsZero() && last.synced == synced
-		if again && time.Since(last.at) < b.linger {
-			continue
-		}
-		attempt, cancel := context.WithTimeout(ctx, handInTimeout)
-		err := backoff.While(attempt, func(err error) bool { return errs.Is(err, errs.Busy) }, func() error {
-			_, err := b.registry.AddProgress(attempt, registry.Segment{File: segment.File, Group: segment.Group}, registry.Progress{Synced: synced})
-			return err
-		})
-		if cancel(); err != nil {
-			return err
-		}
-		b.receipts[segment] = receipt{synced, time.Now()}
-		b.mu.Lock()
-		if again && b.held[segment] == synced {
-			delete(b.held, segment)
-			delete(b.receipts, segment)
-		}
-		b.mu.Unlock()
-	}
-	if !b.turn.TryAcquire(1) { // That call of Keep asks for another round.
-		return nil
-	}
-	defer b.turn.Release(1)
-	if b.empty() {
-		b.journal.clear()
-	}
-	return nil
-}
-
-func (b *Book) empty() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return len(b.held) == 0
-}
-
-// KeepHandingIn calls HandIn whenever there are notes, until ctx ends.
-func (b *Book) KeepHandingIn(ctx context.Context) {
-	for ctx.Err() == nil {
-		select {
-		case <-b.noted:
-		case <-ctx.Done():
-			return
-		}
-		if b.HandIn(ctx) != nil || !b.empty() {
-			b.noted.Raise()
-		}
-		_ = backoff.Sleep(ctx, handInEvery)
-	}
+	return b.held[segment], b.unread
 }

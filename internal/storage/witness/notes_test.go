@@ -36,8 +36,7 @@ func must(t *testing.T, err error) {
 func open(t *testing.T, folder disk.FS) *Book {
 	t.Helper()
 	book := New(folder, registry.New(memkv.New()), 0, func(_ any, failures ...error) error { return errors.Join(failures...) })
-	entries, err := folder.List()
-	must(t, errors.Join(err, book.Load(entries)))
+	must(t, book.Load(t.Context()))
 	return book
 }
 
@@ -55,7 +54,7 @@ func TestNotesThatWereKeptOutlastFailedSyncsAndPowerCuts(t *testing.T) {
 	for round := range int64(6) {
 		book := open(t, d.Mount())
 		for name, synced := range kept {
-			if got := book.Of(name); got[0] < synced[0] || got[2] < synced[2] {
+			if got, err := book.Of(name); err != nil || got[0] < synced[0] || got[2] < synced[2] {
 				t.Fatalf("of %v, %v was kept and %v is left", name, synced, got)
 			}
 		}
@@ -158,7 +157,8 @@ func FuzzDamagedJournal(f *testing.F) {
 	f.Fuzz(func(t *testing.T, damage []byte) {
 		hole, got := make([]byte, recordBytes), notes{}
 		copy(hole, damage)
-		if decode(slices.Concat(hole, encode(notes{segment(1): {1, 2, 3}}), damage), got) == nil && got[segment(1)][2] < 3 {
+		err := decode(slices.Concat(hole, encode(notes{segment(1): {1, 2, 3}}), damage), got)
+		if (err == nil || errors.Is(err, errDamaged)) && got[segment(1)][2] < 3 {
 			t.Errorf("the notes are %v", got)
 		}
 	})

@@ -1,0 +1,115 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/kv"
+	"github.com/terntables/tern/internal/meta/kv/memkv"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/storage/disk"
+	"github.com/terntables/tern/internal/storage/storefmt"
+)
+
+// countedReads also fails those that concern a log of the catalog.
+type countedReads struct {
+	kv.Store
+	reads atomic.Int64
+}
+
+func (c *countedReads) Get(ctx context.Context, key string) (kv.Entry, error) {
+	if c.reads.Add(1); strings.HasSuffix(key, "/1") {
+		return kv.Entry{}, errors.New("etcd does not answer")
+	}
+	return c.Store.Get(ctx, key)
+}
+
+// beginLog returns what closes a new log's open segment, if it has one, and opens another.
+func beginLog(t *testing.T, reg *registry.Registry) (roll func(seq uint64) storefmt.Name) {
+	lease, err := reg.NewLease(t.Context(), time.Hour)
+	must(t, err)
+	t.Cleanup(lease.Release)
+	server, err := reg.Join(t.Context(), lease, "writer", "nowhere")
+	must(t, err)
+	var last *registry.Segment
+	return func(seq uint64) storefmt.Name {
+		next := registry.Segment{File: ids.File{Volume: 1, Writer: server.Incarnation, Seq: seq}}
+		prepared, err := reg.PrepareRoll(t.Context(), ids.Log{Writer: server.Incarnation})
+		must(t, err)
+		must(t, prepared.Commit(t.Context(), last, next))
+		next.Closed, last = true, &next
+		return storefmt.Segment(next.File, next.Group)
+	}
+}
+
+// B276.
+func TestBugEachOldNoteCostsReadsOfTheRegistry(t *testing.T) {
+	etcd, book := &countedReads{Store: memkv.New()}, open(t, disk.NewMemory().Mount())
+	book.registry = registry.New(etcd)
+	current := beginLog(t, book.registry)(1000)
+	next, old, forgotten := current, current, current
+	next.File.Seq, forgotten.File.Writer = 1001, 999
+	for seq := range uint64(1000) {
+		old.File.Seq, forgotten.File.Seq = seq, seq
+		book.held[old], book.held[forgotten] = progress{1, 1}, progress{1, 1}
+	}
+	book.held[current], book.held[next] = progress{5, 5}, progress{5, 5}
+	etcd.reads.Store(0)
+	if must(t, book.HandIn(t.Context())); etcd.reads.Load() > 100 {
+		t.Errorf("two notes that matter took %d reads", etcd.reads.Load())
+	}
+	for _, name := range []storefmt.Name{current, next} {
+		known, err := book.registry.AddProgress(t.Context(), registry.Segment{File: name.File}, registry.Progress{})
+		if must(t, err); known.Synced != (progress{5, 5}) {
+			t.Errorf("of %v, the registry knows %v", name, known.Synced)
+		}
+	}
+}
+
+func TestANoteThatCannotBeHandedInHoldsUpNoOther(t *testing.T) {
+	book := open(t, disk.NewMemory().Mount())
+	book.registry = registry.New(&countedReads{Store: memkv.New()})
+	name := beginLog(t, book.registry)(1)
+	book.held[name] = progress{5, 5}
+	for seq := range handInAtOnce - 1 {
+		book.held[segment(seq)] = progress{1, 1}
+	}
+	failure := book.HandIn(t.Context())
+	known, err := book.registry.AddProgress(t.Context(), registry.Segment{File: name.File}, registry.Progress{})
+	if must(t, err); failure == nil || known.Synced != (progress{5, 5}) {
+		t.Errorf("the registry knows %v after the error %v", known.Synced, failure)
+	}
+}
+
+// B215.
+func TestADamagedNoteIsADoubtWhileItsSegmentMayBeOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, reg := disk.NewMemory(), registry.New(memkv.New())
+		roll := beginLog(t, reg)
+		name := roll(1)
+		must(t, open(t, d.Mount()).Keep(t.Context(), name, progress{5, 5}))
+		d.Damage(func(_ string, data []byte) []byte { data[24] ^= 4; return data })
+		book := New(d.Mount(), reg, 0, func(_ any, failures ...error) error { return errors.Join(failures...) })
+		_ = book.Load(t.Context())
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		running.Go(func() { book.KeepHandingIn(ctx) })
+		for i, doubt := range []bool{true, true, false} {
+			time.Sleep(time.Minute)
+			_, err := book.Of(name)
+			if files, _ := bytesOn(d); (err != nil) != doubt || (files > 0) != doubt {
+				t.Errorf("after %d rolls there are %d files, and the error %v", i, files, err)
+			}
+			name = roll(uint64(i + 2))
+		}
+	})
+}
