@@ -670,3 +670,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2288](2288-b288-a-removed-filter.md) B288: A filter that was removed still wrote rows
 - [2215](2215-b215-unread-notes-lost-a-write.md) B215: a witness that could not read its notes reported none
 - [2276](2276-b276-a-storage-node-started-slowly.md) B276: a storage node took minutes to start
+- [2213](2213-b213-wrong-folders-were-confirmed.md) B213: with replaceable disks, a rollout to wrong folders lost rows

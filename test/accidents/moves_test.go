@@ -52,6 +52,30 @@ func TestARolloutToWrongFoldersLosesNothing(t *testing.T) {
 	mustNeedNobody(c)
 }
 
+// B213.
+func TestBugReplaceableDisksConfirmWrongFolders(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{storeFlags: []string{"--replaceable-disks"}})
+	c.fill("t")
+	c.stop("store1")
+	c.launch("store1", "--replaceable-disks", "--dir", t.TempDir())
+	mustSay(c, "forget-disk store1", "status")
+	c.must("the refill", c.within(timeout, c.check))
+	c.crash("store2")
+	c.unmount("store2")
+	c.start("store2")
+	mustSay(c, "forget-disk store2", "status")
+	c.must("the refill", c.within(timeout, c.check))
+	c.write("t", 10)
+	c.crash("store1", "store2")
+	c.remount("store2")
+	c.mustServe()
+	if strings.Contains(c.log("master1"), "confirmed a storage node's new folder") {
+		t.Error("a wrong folder has been confirmed")
+	}
+	mustNeedNobody(c)
+}
+
 func TestReplaceableDisksNeedNobody(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{storeFlags: []string{"--replaceable-disks"}})

@@ -147,7 +147,7 @@ A cluster needs storage nodes in at least three failure domains.`,
 	cmd.Flags().Var(sizeFlag{&c.Capacity}, "capacity", "the most to store (default: as much as the disk has room for)")
 	cmd.Flags().Var(sizeFlag{&c.RepairRate}, "repair-rate", "the most that repairs copy to this node each second")
 	cmd.Flags().BoolVar(&c.ReplaceableDisks, "replaceable-disks", false,
-		"confirm a new folder once it is refilled, with no tern forget-disk; a rollout onto wrong folders can then lose data")
+		"confirm a new folder at the same path and mount once it is refilled; wrong disks that are mounted there can then lose data")
 	return roleCommand(cmd, &c.Config, local.StorePort, local.StoreHTTPPort, func(ctx context.Context) error {
 		c.Dir = dir()
 		return node.RunStore(ctx, c)

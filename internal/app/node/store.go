@@ -66,6 +66,7 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 			Listener: n.listener, FS: fs, Registry: reg, Pool: n.pool, Log: n.Log, Ready: n.readyUnless,
 			Capacity: c.Capacity, RepairRate: c.RepairRate, Metrics: n.metrics, Clock: machineClock(),
 			Replaceable: c.ReplaceableDisks, EtcdMembers: n.etcdClient.Voters, Working: working,
+			Location: f.Location("data"), FindRenamed: func(pattern string) string { return f.FindRenamed("data", pattern) },
 		})
 	})
 }

@@ -16,13 +16,21 @@ import (
 // ConfirmedDisk returns the identity of the folder that the node first ran on, or that was confirmed last.
 func (s Store) ConfirmedDisk() string { return cmp.Or(s.Left, s.Disk) }
 
+// ConfirmedLocation returns where that folder was last seen, or "".
+func (s Store) ConfirmedLocation() string {
+	if s.Unconfirmed() {
+		return s.LeftLocation
+	}
+	return s.Location
+}
+
 // Unconfirmed reports whether the node last started on another folder than that.
 func (s Store) Unconfirmed() bool { return s.Left != "" }
 
 // succeeding returns s as it is to replace the node's stored record. That record says which folder is confirmed, not the node.
 func (s Store) succeeding(old Store) Store {
-	if s.Left = old.ConfirmedDisk(); s.Left == s.Disk {
-		s.Left = ""
+	if s.Left, s.LeftLocation = old.ConfirmedDisk(), old.ConfirmedLocation(); s.Left == s.Disk {
+		s.Left, s.LeftLocation = "", ""
 	}
 	s.Behind, s.Outlasted = s.Behind && s.Unconfirmed(), old.Outlasted
 	return s

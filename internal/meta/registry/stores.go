@@ -34,6 +34,9 @@ type Store struct {
 	Replaced []KnownDisk `json:",omitempty"`
 	// Left, unless it is empty, is the node's last confirmed folder, and Disk is unconfirmed: see folders.go. PutStore sets it.
 	Left string `json:",omitzero"`
+	// Location is where Disk is on its machine, and LeftLocation where Left was. PutStore sets the latter. Cluster version 5 had neither.
+	Location     string `json:",omitzero"`
+	LeftLocation string `json:",omitzero"`
 	// Behind says that an unconfirmed folder has yet to learn from other nodes that these masters are the cluster's.
 	Behind bool `json:",omitzero"`
 	// Replaceable says that an unconfirmed folder is to be confirmed once it has been refilled.

@@ -53,9 +53,12 @@ type Config struct {
 	Ready      func(refusal func() error)
 	Capacity   int64 // The most bytes to hold. Zero is as many as the disk has room for.
 	RepairRate int64 // Bytes a second that repairs may copy to this node. Zero is the default.
-	// Replaceable has the masters confirm a new folder of this node once it is refilled. That lets disks be replaced unattended. It is off by
-	// default, because a rollout onto wrong folders then loses data. Turn it on where machines are routinely replaced with their disks: journal 730.
+	// Replaceable has the masters confirm a new folder of this node once it is refilled, if it has taken the place of the last: see checkReplaces.
+	// It is off by default, because a rollout onto wrong folders in that very place then loses data: journal 730.
 	Replaceable bool
+	Location    string // As in registry.Store.
+	// FindRenamed returns a folder near this one that has a file whose name matches, or "".
+	FindRenamed func(pattern string) string
 	Metrics     prometheus.Registerer
 
 	Working     func()          // If not nil, it is called for each append and each read.
@@ -158,7 +161,7 @@ func (s *store) start(ctx context.Context) error {
 	var cluster string
 	var before registry.Store
 	s.self = registry.Store{
-		Name: s.Name, Domain: s.Domain, Addr: s.Addr, Replaceable: s.Replaceable,
+		Name: s.Name, Domain: s.Domain, Addr: s.Addr, Replaceable: s.Replaceable, Location: s.Location,
 		Pins: true, Witnesses: true, Version: registry.Latest,
 	}
 	err := s.insist(ctx, func() (err error) {

@@ -15,10 +15,7 @@ import (
 // Place returns a digest of the machine, the folder's path, and its identity in the file system. It outlasts
 // restarts and reboots, and a copy of the folder has another, unless the whole machine was cloned with its network cards.
 func (f *Folder) Place() string {
-	path, _ := filepath.Abs(f.Path)
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		path = resolved
-	}
+	path := realPath(f.Path)
 	var stat syscall.Stat_t
 	_ = syscall.Fstat(int(f.lock.Fd()), &stat) // The number of its device is left out, since a reboot can change it.
 	return place(path, fmt.Sprint(stat.Ino), birth(path))
