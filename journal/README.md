@@ -671,3 +671,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2215](2215-b215-unread-notes-lost-a-write.md) B215: a witness that could not read its notes reported none
 - [2276](2276-b276-a-storage-node-started-slowly.md) B276: a storage node took minutes to start
 - [2213](2213-b213-wrong-folders-were-confirmed.md) B213: with replaceable disks, a rollout to wrong folders lost rows
+- [2279](2279-b279-a-store-refused-a-new-address.md) B279: a storage node at a new address exited

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/app/node"
+	"github.com/terntables/tern/internal/app/node/datadir"
 	"github.com/terntables/tern/internal/app/node/tuning"
 	"github.com/terntables/tern/internal/master"
 	"github.com/terntables/tern/internal/storage/store"
@@ -42,6 +44,12 @@ func roleCommand(cmd *cobra.Command, c *node.Config, port, httpPort int, run fun
 		}
 		if lease, err := flags.GetDuration("lease"); err == nil && lease < minLease {
 			return fmt.Errorf("a --lease of %v is too short: etcd grants none under %v", lease, minLease)
+		}
+		if dir, _ := flags.GetString("dir"); c.Name == "" && dir != "" { // The host may have been renamed.
+			label, _ := datadir.ReadLabel(dir) // The node reports what is wrong with it.
+			if name, ok := strings.CutPrefix(label.Owner, cmd.Name()+" "); ok {
+				c.Name = name
+			}
 		}
 		if c.Name == "" {
 			host, err := os.Hostname()
@@ -143,7 +151,7 @@ A cluster needs storage nodes in at least three failure domains.`,
 	c := node.StoreConfig{RepairRate: store.DefaultRepairRate}
 	dir := addDirFlag(cmd, &c.Config)
 	addEtcdFlag(cmd, &c.Config)
-	cmd.Flags().StringVar(&c.Domain, "domain", "", "a `NAME` shared by the nodes that may fail together (default: the advertised host)")
+	cmd.Flags().StringVar(&c.Domain, "domain", "", "a `NAME` shared by the nodes that may fail together (default: the host that it first advertised)")
 	cmd.Flags().Var(sizeFlag{&c.Capacity}, "capacity", "the most to store (default: as much as the disk has room for)")
 	cmd.Flags().Var(sizeFlag{&c.RepairRate}, "repair-rate", "the most that repairs copy to this node each second")
 	cmd.Flags().BoolVar(&c.ReplaceableDisks, "replaceable-disks", false,

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"path/filepath"
 
@@ -16,7 +15,7 @@ import (
 type StoreConfig struct {
 	Config
 	Dir    string
-	Domain string // By default, the advertised host.
+	Domain string // As in store.Config.
 
 	Capacity, RepairRate int64 // As in store.Config.
 	ReplaceableDisks     bool  // See store.Config.Replaceable.
@@ -62,7 +61,7 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 			reg.SaveRecords(ctx, n.Name, n.Log, records.save)
 		})
 		return store.Run(ctx, store.Config{
-			Name: n.Name, Domain: cmp.Or(c.Domain, hostOf(n.addr)), Addr: n.addr,
+			Name: n.Name, Domain: c.Domain, Addr: n.addr,
 			Listener: n.listener, FS: fs, Registry: reg, Pool: n.pool, Log: n.Log, Ready: n.readyUnless,
 			Capacity: c.Capacity, RepairRate: c.RepairRate, Metrics: n.metrics, Clock: machineClock(),
 			Replaceable: c.ReplaceableDisks, EtcdMembers: n.etcdClient.Voters, Working: working,

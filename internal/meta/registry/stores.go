@@ -27,6 +27,8 @@ type Store struct {
 	Addr   string
 	Disk   string // The identity of its folder, which changes if that is found empty or old.
 	Run    Run
+	// DomainOfHost says that no domain was given, so the node shares it with the others on its host.
+	DomainOfHost bool `json:",omitzero"`
 	// IntactSince is the latest run that found the disk empty or an old copy. There
 	// is no sign that it has lost anything written in that run or a later one.
 	IntactSince Run `json:",omitzero"`

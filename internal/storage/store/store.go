@@ -40,7 +40,7 @@ const leaseTTL = 5 * time.Second
 // Config is what a storage node needs. Those from Ready on may be left out.
 type Config struct {
 	Name     string
-	Domain   string // Nodes that may fail together share one.
+	Domain   string // Nodes that may fail together share one. For the default, see settleDomain.
 	Addr     string // At which others reach Listener.
 	Listener net.Listener
 	FS       disk.FS
@@ -184,10 +184,8 @@ func (s *store) start(ctx context.Context) error {
 		return err
 	}
 	done("asking the masters")
-	if before.Run != 0 && before.Domain != s.Domain {
-		return errs.New(errs.Precondition,
-			"storage node %q belongs to failure domain %q, not %q: start it in that domain, or under a new name with an empty folder",
-			s.Name, before.Domain, s.Domain)
+	if err := s.settleDomain(ctx, before); err != nil {
+		return err
 	}
 	if s.stillRuns(ctx, before) {
 		return errs.New(errs.Precondition,
