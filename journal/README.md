@@ -672,3 +672,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2276](2276-b276-a-storage-node-started-slowly.md) B276: a storage node took minutes to start
 - [2213](2213-b213-wrong-folders-were-confirmed.md) B213: with replaceable disks, a rollout to wrong folders lost rows
 - [2279](2279-b279-a-store-refused-a-new-address.md) B279: a storage node at a new address exited
+- [2325](2325-b325-a-killed-brokers-old-queue.md) B325: A killed broker's old queue undid corrections
+- [2326](2326-b326-two-mappings-one-group.md) B326: Two Kafka bridges with different mappings each wrote half
+- [2327](2327-b327-a-bridge-outlived-its-table.md) B327: A bridge wrote to a later table of its table's name

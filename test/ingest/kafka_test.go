@@ -118,3 +118,21 @@ func TestBugACompressedBacklogIsInflatedALittleAtATime(t *testing.T) {
 		}
 	}
 }
+
+// B326.
+func TestBugBridgesWithOtherMappingsShareNoDefaultGroup(t *testing.T) {
+	t.Parallel()
+	kafka, r := startKafka(t, kafkaOptions{partitions: 2}), newSmallRig(t)
+	first := r.bridge("%s", kafka.command())
+	r.send(kafka.publish, "a", 20, "a")
+	first.until("the first writes", func() bool { return first.written() == 20 })
+	other := strings.Replace(kafka.command(), "{device}#{time}", "{time}#{device}", 1)
+	r.tern("%s --timeout 1m", other).exits(1, "a --group of its own")
+	r.send(kafka.publish, "b", 20, "b")
+	first.until("the first goes on", func() bool { return r.having("b") == 20 })
+	first.stop()
+	r.tern("%s --dead-letters others --timeout 1m", other).exits(1, "a --group of its own")
+
+	r.send(kafka.publish, "c", 20, "c")
+	r.bridge("%s", other).until("a mended mapping takes the group over", func() bool { return r.having("c") == 20 })
+}

@@ -129,3 +129,56 @@ func TestAWriterGetsTheTableOfSessionsAndNoMore(t *testing.T) {
 		r.tern("%s", command+token).exits(1, "is without")
 	}
 }
+
+// The notes for a session are of messages in its queue, and must go with that.
+func TestASessionThatBeginsAnewPassesOverNothing(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	r.bridge("%s --client-id b", mosquitto.command()).stop()
+	a := r.bridge("%s --client-id a", mosquitto.command())
+	r.send(mosquitto.publisher(), "truck", 1, "x")
+	a.passes(mosquitto.publisher())
+	a.stop()
+	r.tern("delete readings truck0" + nineInKey).exits(0)
+	mosquitto.Kill() // It has saved nothing.
+	mosquitto.restart()
+	b := r.bridge("%s --client-id b", mosquitto.command())
+	r.send(mosquitto.publisher(), "truck", 1, "x")
+	b.until("the message is settled", func() bool { return b.written() == 1 })
+	testkit.Equal(t, "the rows", r.having("x"), 1)
+}
+
+// B325.
+func TestBugAKilledBrokersOldQueueUndoesNothing(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	const devices = 5000 // For several rounds.
+	r.bridge("%s", mosquitto.command()).stop()
+	r.send(mosquitto.publisher(), "truck", devices, "draft")
+	mosquitto.stop()
+	mosquitto.restart()
+	b := r.bridge("%s", mosquitto.command())
+	r.send(mosquitto.publisher(), "truck", devices, "final")
+	b.until("all is written", func() bool { return b.written() == 2*devices })
+	mosquitto.Kill()
+	mosquitto.restart()
+	r.send(mosquitto.publisher(), "last", 1, "last")
+	b.until("the bridge has caught up", func() bool { return r.having("last") == 1 })
+	b.stop()
+	testkit.Equal(t, "the corrections", r.having("final"), devices)
+}
+
+// B327.
+func TestBugABridgeWritesToNoLaterTableOfTheSameName(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	b := r.bridge("%s", mosquitto.command())
+	testkit.Check(t, r.client.DropTable(t.Context(), table))
+	r.tern("table create readings r").exits(0)
+	r.send(mosquitto.publisher(), "truck", 1, "x")
+	eventually(t, "the bridge has met the message", func() bool { return !b.Running() || r.cells() != "" })
+	if r.cells() != "" {
+		t.Fatal("it has written to the new table")
+	}
+	b.exits(1, "was dropped")
+}

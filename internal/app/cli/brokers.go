@@ -109,10 +109,13 @@ from their start. Bridges with the same flags share the partitions.
 		if k.Username != "" && k.Password == "" && passwordErr == nil {
 			passwordErr = errors.New("--username needs --password-file, or $" + brokerPasswordVariable)
 		}
-		return o, func(ctx context.Context, _ *bridge.Bridge, name string) (subscription, error) {
+		return o, func(ctx context.Context, b *bridge.Bridge, name string) (subscription, error) {
 			if name != "" {
 				k.Group = cmp.Or(*group, name)
 				o.Log.Info("joining a consumer group", "group", k.Group)
+			}
+			if *group == "" {
+				k.Layout, k.Letters = digest(b.Layout()), digest(b.DeadLetters)
 			}
 			return kafka.Open(ctx, k)
 		}, errors.Join(err, tlsErr, passwordErr)

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/mapping"
 )
@@ -62,9 +64,12 @@ type Message struct {
 
 	// Retained says that MQTT's broker has kept the message from earlier, so that any other may be newer.
 	Retained bool
+	// Delivery is how MQTT's broker has sent it.
+	Delivery Delivery
 	// Filtered says that the message is wanted only if one of Options.Topics matches it.
 	Filtered bool
 
+	repeat bool // The session has had it before.
 	// The key and the timestamp of the dead letter that it was read from, if it was.
 	letter   []byte
 	setAside tern.Timestamp
@@ -110,6 +115,7 @@ type Bridge struct {
 	// Of the messages that have been acknowledged.
 	Written, Bad, Expired atomic.Int64
 
+	tableID  ids.Table // No row goes to a later table of the same name.
 	family   string
 	rule     tern.Rule // The family's.
 	maxBytes int64     // The table's size limit.
@@ -129,6 +135,10 @@ type Bridge struct {
 
 // New checks the mapping against the table. The bridge must not outlast ctx.
 func New(ctx context.Context, o Options) (*Bridge, error) {
+	id, err := o.Client.TableID(ctx, o.Table)
+	if err != nil {
+		return nil, err
+	}
 	table, err := o.Client.DescribeTable(ctx, o.Table)
 	if err != nil {
 		return nil, err
@@ -140,10 +150,16 @@ func New(ctx context.Context, o Options) (*Bridge, error) {
 	if err := o.Mapping.FollowColumns(ctx, o.Client.Table(o.Table), family.Name); err != nil {
 		o.Log.Info("columns are named just as the fields are", "why", err)
 	}
-	b := &Bridge{Options: o, family: family.Name, rule: family.Rule, maxBytes: table.MaxBytes}
+	b := &Bridge{Options: o, tableID: ids.Table(id), family: family.Name, rule: family.Rule, maxBytes: table.MaxBytes}
 	b.waitLog.Interval, b.badLog.Interval, b.badLog.First = logEvery, logEvery, 10
 	b.expiry, err = mapping.WatchExpiry(ctx, o.Table, o.Client.ExpiredBefore)
 	return b, err
+}
+
+// Layout names the key, the time and the family that the bridge gives a message. Bridges with another make other cells of it.
+func (b *Bridge) Layout() string {
+	keyAndTime, _, _ := strings.Cut(b.Mapping.String(), ", family ")
+	return strings.ToLower(keyAndTime) + ", family " + b.family
 }
 
 // Run writes what arrives until ctx ends, and then returns nil. What it has not acknowledged by then stays with the broker.

@@ -125,12 +125,12 @@ func TestPeersEndOnTheLastMessageAndRepeatOnlyWhatIsDeliveredAgain(t *testing.T)
 		a, next, written := &account{ahead: map[string][][]byte{}}, map[string]int{}, []byte(nil)
 		for repeats := trial % 2 * 3; next["a"]+next["b"]+next["c"] < 3*len(stream); {
 			name := names[dice.IntN(len(names))]
-			others := peers{"a": {"#"}, "b": {"#"}, "c": {"#"}}
+			others := map[string]filters{"a": {"#"}, "b": {"#"}, "c": {"#"}}
 			delete(others, name)
 			if at := next[name]; repeats > 0 && dice.IntN(5) == 0 {
 				next[name], repeats = dice.IntN(at+1), repeats-1
 			} else if at < len(stream) {
-				if next[name]++; !a.pass(name, others, "t", stream[at:at+1]) {
+				if next[name]++; !a.pass(peers{name, others}, "t", stream[at:at+1]) {
 					written = append(written, stream[at])
 				}
 			}

@@ -88,7 +88,8 @@ func (b *Bridge) setAside(ctx context.Context, r round) (badRun int, _ error) {
 			continue
 		case errors.Is(why, errLeft):
 			continue
-		case errors.Is(why, errExpired) || errors.Is(why, errUnwanted) || len(m.Value) == 0: // These say nothing against the mapping.
+		case errors.Is(why, errExpired) || errors.Is(why, errUnwanted) || errors.Is(why, errOldQueue) || len(m.Value) == 0:
+			// These say nothing against the mapping.
 		default:
 			if badRun++; badRun == b.MaxBad {
 				return 0, fmt.Errorf("%d messages in a row are bad, so the mapping may be wrong. The last is from %s: %w\n"+

@@ -23,19 +23,20 @@ const (
 
 // account is the ledger's row for one reading.
 type account struct {
-	// ahead has, by session, the hashes of the last messages to have been written, as far as that session has yet to reach them.
+	// ahead has, by a session's epoch, the hashes of the last messages to have been written, as far as that session has yet to reach them.
 	ahead   map[string][][]byte
 	written bool // By this round.
 }
 
 // pass reports whether a session's next message has been written. If not, it notes that for the peers that get it too.
-func (a *account) pass(session string, peers peers, topic string, hash []byte) (done bool) {
+func (a *account) pass(peers peers, topic string, hash []byte) (done bool) {
+	session := peers.own
 	if at := slices.IndexFunc(a.ahead[session], func(h []byte) bool { return slices.Equal(h, hash) }); at >= 0 {
 		a.ahead[session] = a.ahead[session][at+1:]
 		return true
 	}
 	a.ahead[session], a.written = nil, true // This one is written over those, so they must be written again when they come.
-	for name, filters := range peers {
+	for name, filters := range peers.others {
 		if filters.match(topic) {
 			noted := append(a.ahead[name], hash)
 			a.ahead[name] = noted[max(0, len(noted)-maxNoted):]
@@ -47,10 +48,10 @@ func (a *account) pass(session string, peers peers, topic string, hash []byte) (
 // share marks the messages that a peer has written as done, has the others written, and notes those for the peers.
 // It must be the session's turn. The session may be nil if there are no peers.
 func (s *Session) share(ctx context.Context, peers peers, r round, write func() error) error {
-	for _, f := range r {
-		clear(f.done)
+	for m := range r.slots {
+		m.done[m.index] = m.message().repeat
 	}
-	if len(peers) == 0 {
+	if len(peers.others) == 0 {
 		return write()
 	}
 	type item struct {
@@ -61,7 +62,7 @@ func (s *Session) share(ctx context.Context, peers peers, r round, write func() 
 	var items []item
 	accounts := map[string]*account{}
 	for m := range r.slots {
-		if m.message().Retained { // It replaces nothing, and the peers do not get it.
+		if m.message().Retained || m.message().repeat { // The peers do not get these.
 			continue
 		}
 		key, hash := s.hashes(m)
@@ -74,9 +75,9 @@ func (s *Session) share(ctx context.Context, peers peers, r round, write func() 
 		return fmt.Errorf("reading table %s: %w", s.table, err)
 	}
 	for _, i := range items {
-		i.done[i.index] = i.account.pass(s.Name, peers, i.message().Topic, i.hash)
+		i.done[i.index] = i.account.pass(peers, i.message().Topic, i.hash)
 	}
-	before, after := s.changes(peers, accounts)
+	before, after := changesTo(peers, accounts)
 	if err := s.bridge.writeAll(ctx, s.table, before); err != nil {
 		return err
 	}
@@ -125,17 +126,17 @@ func (s *Session) load(ctx context.Context, accounts map[string]*account) error 
 	return nil
 }
 
-// changes returns what to store before the messages are written, and what after. The first forgets what is about to be written over,
+// changesTo returns what to store before the messages are written, and what after. The first forgets what is about to be written over,
 // in case the bridge gets no further. It also shuts out the late notes of a peer whose turn was ended.
-func (s *Session) changes(peers peers, accounts map[string]*account) (before, after *tern.Batch) {
+func changesTo(peers peers, accounts map[string]*account) (before, after *tern.Batch) {
 	before, after = new(tern.Batch), new(tern.Batch)
 	for key, a := range accounts {
 		if a.written {
-			before.Add([]byte(key), tern.DeleteColumn(wire.RecentFamily, []byte(s.Name)))
+			before.Add([]byte(key), tern.DeleteColumn(wire.RecentFamily, []byte(peers.own)))
 		}
 		mutations := []tern.Mutation{tern.DeleteRow()}
 		for name, hashes := range a.ahead {
-			if len(hashes) > 0 && (name == s.Name || peers[name] != nil) {
+			if len(hashes) > 0 && (name == peers.own || peers.others[name] != nil) {
 				mutations = append(mutations, tern.Put(wire.RecentFamily, []byte(name), tern.ServerTime, slices.Concat(hashes...)))
 			}
 		}

@@ -30,6 +30,8 @@ type entry struct {
 	// Granted are the filters of the last subscription that the broker has confirmed, and Former all others that the session may have had.
 	Granted filters `json:"granted,omitempty"`
 	Former  filters `json:"former,omitempty"`
+	// Epoch is random, and new whenever the broker begins the session anew. What is kept for the session goes by it.
+	Epoch string `json:"epoch"`
 	// Holder is random. A bridge changes it after each connection to the broker, before it writes any message of that.
 	Holder string `json:"holder"`
 	// Turn, unless it is empty, is random, and says that the session's peers are to wait.

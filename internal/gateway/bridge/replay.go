@@ -13,6 +13,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
@@ -168,6 +169,7 @@ func merge(letters []slot) (mapping.Row, error) {
 }
 
 func (b *Bridge) replayRow(ctx context.Context, row *mapping.Row, overwrite bool) error {
+	ctx = client.WithTable(ctx, b.tableID)
 	table, puts := b.Client.Table(b.Table), b.appendPuts(nil, row)
 	if overwrite {
 		return table.Apply(ctx, row.Key, puts...)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
@@ -58,6 +59,9 @@ func (r round) tenures() map[*Tenure]bool {
 
 // writeRound returns nil once each message is durable, as a row or as a dead letter, or is left to a successor.
 func (b *Bridge) writeRound(ctx context.Context, from Subscription, r round) error {
+	if err := b.session.recall(ctx, r); err != nil {
+		return err
+	}
 	for {
 		var badRun int
 		err := b.session.inTurn(ctx, func(peers peers) error {
@@ -71,14 +75,17 @@ func (b *Bridge) writeRound(ctx context.Context, from Subscription, r round) err
 				})
 			})
 		})
-		if !errors.Is(err, ErrAgain) {
+		if err == nil {
 			b.badRun = badRun
+			return b.session.remember(ctx, r)
+		} else if !errors.Is(err, ErrAgain) {
 			return err
 		}
 	}
 }
 
 func (b *Bridge) writeRows(ctx context.Context, r round) error {
+	ctx = client.WithTable(ctx, b.tableID)
 	if err := b.putRows(ctx, r); err != nil {
 		return err
 	}

@@ -22,6 +22,9 @@ import (
 // signEvery is how often a bridge says in the record that it runs. It also bounds the calls that it can do without.
 const signEvery = 2 * time.Second
 
+// epochLength is in letters of 5 bits.
+const epochLength = 12
+
 // ErrReplaced ends a bridge that has a successor.
 var ErrReplaced = errors.New("another bridge has taken over the session: if both are to run, give each a --client-id of its own")
 
@@ -48,9 +51,12 @@ type Session struct {
 	mu               sync.Mutex // Guards the fields below.
 	current, claimed Connection // The latest, and the latest that has been claimed.
 	peers            peers      // As last read.
+	newEpoch         string     // For the next claim, if the broker has begun the session anew.
 	turn             turn       // That of the round under way.
 
-	patience time.Duration // With a peer's turn. Only rounds use it.
+	// Only rounds use these.
+	patience time.Duration // With a peer's turn.
+	trail    trail
 }
 
 // OpenSession prepares for a session at a broker's address. Its name was chosen by the user, or else made from the filters.
@@ -71,8 +77,7 @@ func (b *Bridge) OpenSession(ctx context.Context, broker, name string, chosen bo
 		return nil, err
 	}
 	old := r.sessions[name]
-	keyAndTime, _, _ := strings.Cut(b.Mapping.String(), ", family ")
-	s.own = entry{Broker: broker, Mapping: strings.ToLower(keyAndTime) + ", family " + b.family, Granted: old.Granted}
+	s.own = entry{Broker: broker, Mapping: b.Layout(), Granted: old.Granted}
 	for _, topic := range b.Topics {
 		s.own.Filters = append(s.own.Filters, topic.Filter)
 	}
@@ -161,10 +166,12 @@ func (s *Session) BeforeConnecting(ctx context.Context) error {
 
 // Connected must be called when the broker has given the session to a connection, before any message is taken from that.
 // The first is claimed at once, and fails with ErrAgain if another bridge has connected meanwhile. Later ones are claimed before they are needed.
-func (s *Session) Connected(ctx context.Context, c Connection) error {
+func (s *Session) Connected(ctx context.Context, c Connection, resumed bool) error {
 	s.mu.Lock()
 	first := s.claimed == nil
-	s.current = c
+	if s.current = c; !resumed {
+		s.newEpoch = rand.Text()[:epochLength]
+	}
 	s.mu.Unlock()
 	if !first {
 		return nil
@@ -185,8 +192,10 @@ func (s *Session) claim(ctx context.Context) error {
 		return err
 	}
 	defer s.judging.Release(1)
-	current, _ := s.connections()
-	holder, found := rand.Text(), peers(nil)
+	s.mu.Lock()
+	current, newEpoch := s.current, s.newEpoch
+	s.mu.Unlock()
+	holder, found := rand.Text(), peers{}
 	err := s.update(ctx, func(r *record) (map[string]entry, error) {
 		old, e := r.sessions[s.Name], s.own
 		if found = s.peersIn(r); old.Holder == holder {
@@ -194,13 +203,16 @@ func (s *Session) claim(ctx context.Context) error {
 		} else if old.Holder != s.holder {
 			return nil, ErrReplaced
 		}
+		e.Epoch = cmp.Or(newEpoch, old.Epoch, holder[:epochLength])
 		e.Holder, e.Granted = holder, slices.DeleteFunc(old.Granted, func(f string) bool { return !slices.Contains(e.Filters, f) })
 		return map[string]entry{s.Name: e}, nil
 	})
 	if err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.holder, s.claimed, s.peers = holder, current, found
+		if s.holder, s.claimed, s.peers = holder, current, found; s.newEpoch == newEpoch {
+			s.newEpoch = ""
+		}
 	}
 	return err
 }

@@ -16,10 +16,15 @@ import (
 // It doubles while its own turns are ended so, since rounds may be slow for all.
 const leastPatience = time.Second
 
-// peers are the other sessions that may get a session's messages, as its standby does, with their filters.
-type peers map[string]filters
+// peers are the other sessions that may get a session's messages, as its standby does.
+type peers struct {
+	own    string             // The session's epoch.
+	others map[string]filters // By their epochs.
+}
 
-func (p peers) equal(other peers) bool { return maps.EqualFunc(p, other, slices.Equal) }
+func (p peers) equal(q peers) bool {
+	return p.own == q.own && maps.EqualFunc(p.others, q.others, slices.Equal)
+}
 
 // turn is a time in which none of a session's peers writes. The fence stops a round whose turn has ended, or that has new peers.
 type turn struct {
@@ -28,10 +33,10 @@ type turn struct {
 }
 
 func (s *Session) peersIn(r *record) peers {
-	found := peers{}
+	found := peers{r.sessions[s.Name].Epoch, map[string]filters{}}
 	for name, e := range r.sessions {
 		if _, recent := r.seen[name]; recent && name != s.Name && e.overlaps(s.own) {
-			found[name] = e.Filters
+			found.others[e.Epoch] = e.Filters
 		}
 	}
 	return found
@@ -40,7 +45,7 @@ func (s *Session) peersIn(r *record) peers {
 // inTurn calls write in a turn of the session's, which may be nil.
 func (s *Session) inTurn(ctx context.Context, write func(peers) error) error {
 	if s == nil {
-		return write(nil)
+		return write(peers{})
 	}
 	if err := s.claim(ctx); err != nil {
 		return err
@@ -75,9 +80,9 @@ func (s *Session) inTurn(ctx context.Context, write func(peers) error) error {
 // takeTurn makes no call for a session that has no peers.
 func (s *Session) takeTurn(ctx context.Context) (t turn, _ error) {
 	s.mu.Lock()
-	alone := len(s.peers) == 0
+	t.peers = s.peers
 	s.mu.Unlock()
-	if alone {
+	if len(t.peers.others) == 0 {
 		return t, nil
 	}
 	w := &waiter{Session: s, want: turn{id: rand.Text()}, met: map[string]time.Time{}}
@@ -111,7 +116,7 @@ func (w *waiter) advance(r *record) (map[string]entry, error) {
 		if ahead == "" && name != w.Name && (!inLine || !w.met[e.Wants].IsZero()) {
 			ahead = e.Wants
 		}
-		if ahead == "" || w.want.peers[name] == nil && name != w.Name {
+		if ahead == "" || w.want.peers.others[e.Epoch] == nil && name != w.Name {
 			continue
 		}
 		w.met[ahead] = cmp.Or(w.met[ahead], time.Now())

@@ -41,6 +41,9 @@ type Options struct {
 	Brokers, Topics []string
 	// Group has the offsets. With none, the topics are read from their start, and nothing is committed.
 	Group string
+	// Layout and Letters are digests of the bridge's mapping and of its dead letters' table. They keep apart bridges
+	// that have one group by default, and would each get a part of the messages. For a group that was chosen they are empty.
+	Layout, Letters string
 
 	TLS                           *tls.Config
 	Username, Password, Mechanism string
@@ -88,7 +91,7 @@ func Open(ctx context.Context, o Options) (*Source, error) {
 
 func (s *Source) clientOptions() ([]kgo.Opt, error) {
 	options := []kgo.Opt{
-		kgo.SeedBrokers(s.Brokers...), kgo.ClientID("tern"), kgo.Dialer(s.dial), kgo.BrokerMaxReadBytes(maxAnswerBytes),
+		kgo.SeedBrokers(s.Brokers...), kgo.ClientID(s.clientID()), kgo.Dialer(s.dial), kgo.BrokerMaxReadBytes(maxAnswerBytes),
 		kgo.ConsumeTopics(s.Topics...), kgo.FetchMaxBytes(fetchBytes), kgo.MetadataMinAge(time.Second),
 		kgo.MetadataMaxAge(lagEvery),                      // So soon is a new partition found.
 		kgo.FetchMaxWait(500 * time.Millisecond),          // A partition that is newly assigned waits for the fetch in progress.
@@ -132,6 +135,9 @@ func (s *Source) Receive(ctx context.Context) (bridge.Batch, error) {
 		batch, err := m.receive(ctx)
 		if err == nil || ctx.Err() != nil || m.fit.Err() == nil {
 			return batch, err
+		}
+		if why := context.Cause(m.fit); errors.Is(why, errRival) {
+			return batch, why
 		}
 		s.Log.Warn("joining the group anew", "why", context.Cause(m.fit))
 		m.leave()

@@ -25,6 +25,7 @@ type member struct {
 	fit    context.Context
 	retire context.CancelCauseFunc
 
+	hasLooked       atomic.Bool         // For rivals.
 	received, acked atomic.Int64        // Batches.
 	committing      *semaphore.Weighted // Keeps the commits in order.
 
@@ -61,7 +62,7 @@ func (s *Source) join() error {
 		options = append(options, kgo.ConsumerGroup(s.Group), kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatEvery),
 			kgo.BlockRebalanceOnPoll(), // So a record is given the tenure that it was fetched in.
 			kgo.DisableAutoCommit(), kgo.OnOffsetsFetched(m.takeOver), kgo.AdjustFetchOffsetsFn(m.startsOf),
-			kgo.OnPartitionsRevoked(m.handOver), kgo.OnPartitionsLost(m.forget))
+			kgo.OnPartitionsAssigned(m.lookForRivals), kgo.OnPartitionsRevoked(m.handOver), kgo.OnPartitionsLost(m.forget))
 	}
 	if _, err := kgo.NewClient(options...); err != nil {
 		stop()

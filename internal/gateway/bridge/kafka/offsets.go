@@ -3,9 +3,10 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"strings"
+	"net/url"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -17,22 +18,32 @@ import (
 // topicID tells a topic from an earlier one of its name. It is zero if the broker does not say.
 type topicID [16]byte
 
-// Kafka keeps offsets by a topic's name. So each commit's metadata says under which ID the offset was read.
-const metadataPrefix = "topic-id="
-
-func (id topicID) metadata() string {
+func (id topicID) String() string {
 	if id == (topicID{}) {
 		return ""
 	}
-	return fmt.Sprintf("%s%x", metadataPrefix, id[:])
+	return hex.EncodeToString(id[:])
+}
+
+// The fields of an offset's metadata. Kafka keeps offsets by a topic's name, so the first says under which ID it was read.
+const topicIDField, layoutField, lettersField = "topic-id", "layout", "letters"
+
+// metadata needs m.mu.
+func (m *member) metadata(topic string) string {
+	return url.Values{topicIDField: {m.topicIDs[topic].String()}, layoutField: {m.Layout}, lettersField: {m.Letters}}.Encode()
+}
+
+// differs reports whether a field of some metadata and a value are both known, and are not the same.
+func differs(metadata, field, value string) bool {
+	fields, _ := url.ParseQuery(metadata) // Another program's has none.
+	return value != "" && fields.Get(field) != "" && fields.Get(field) != value
 }
 
 // isForeign reports whether an offset with this metadata is of another topic than the one that has the name now.
 func (m *member) isForeign(topic, metadata string) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	own := m.topicIDs[topic].metadata()
-	return strings.HasPrefix(metadata, metadataPrefix) && own != "" && metadata != own
+	return differs(metadata, topicIDField, m.topicIDs[topic].String())
 }
 
 // noteID retires the member if it has known the topic by another ID.
@@ -83,8 +94,11 @@ func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.Offs
 	for _, topic := range fetched.Topics {
 		for _, p := range topic.Partitions {
 			t := &tenure{memberID: memberID, next: kgo.EpochOffset{Epoch: p.LeaderEpoch, Offset: p.Offset}, committed: p.Offset}
-			if p.Offset < 0 || p.Metadata != nil && m.isForeign(topic.Topic, *p.Metadata) {
+			if metadata := *cmp.Or(p.Metadata, new("")); p.Offset < 0 || m.isForeign(topic.Topic, metadata) {
 				t.next, t.committed = kgo.EpochOffset{Epoch: -1, Offset: -1}, -1
+			} else if m.isRivals(metadata) {
+				m.retire(errRival)
+				return errRival
 			}
 			m.mu.Lock()
 			m.end(partition{topic.Topic, p.Partition})
@@ -186,7 +200,7 @@ func (m *member) commitRequest(choose func(partition, *tenure) bool) (*kmsg.Offs
 		}
 		if t.next.Offset >= 0 && choose(p, t) {
 			offset := kmsg.NewOffsetCommitRequestTopicPartition()
-			offset.Partition, offset.Offset, offset.LeaderEpoch, offset.Metadata = p.number, t.next.Offset, t.next.Epoch, new(m.topicIDs[p.topic].metadata())
+			offset.Partition, offset.Offset, offset.LeaderEpoch, offset.Metadata = p.number, t.next.Offset, t.next.Epoch, new(m.metadata(p.topic))
 			sent[p], byTopic[p.topic] = sentOffset{t, t.next.Offset}, append(byTopic[p.topic], offset)
 		}
 	}

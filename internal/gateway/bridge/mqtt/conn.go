@@ -44,9 +44,27 @@ type conn struct {
 	pingEvery time.Duration
 	// widening, unless it is zero, identifies the subscription by which the connection has given an old session new filters.
 	widening int
+	numbers  numbering
 
 	pings, pongs atomic.Int64
 	ended        atomic.Bool
+}
+
+// numbering follows the packet IDs of a connection's messages.
+type numbering struct {
+	last   uint16
+	reused bool
+}
+
+// distinct returns a packet ID, or zero once the broker has been seen to use them again soon. They then tell no two messages apart.
+func (n *numbering) distinct(id uint16) uint16 {
+	if id != 0 {
+		n.reused, n.last = n.reused || n.last != 0 && int16(id-n.last) <= 0, id
+	}
+	if n.reused {
+		return 0
+	}
+	return id
 }
 
 // ping returns what pongs will be once the broker has answered.
@@ -138,7 +156,7 @@ func (s *Source) serve(ctx context.Context) error {
 	} else if s.Session != nil {
 		s.Log.Info("connected to the MQTT broker", "client_id", s.Name, "new_session", !resumed)
 	}
-	return s.read(ctx, c)
+	return s.read(ctx, c, resumed)
 }
 
 // greet asks the broker for the session.
@@ -187,7 +205,7 @@ func (s *Source) takeUp(ctx context.Context, c *conn, resumed bool) error {
 		_, _ = io.Copy(io.Discard, c.in)
 		return lasting{err}
 	}
-	err := s.Connected(ctx, c)
+	err := s.Connected(ctx, c, resumed)
 	if err != nil && !errors.Is(err, bridge.ErrAgain) {
 		return lasting{err}
 	}
@@ -216,7 +234,7 @@ func (s *Source) isRepeat(c *conn, p *packets.Publish) bool {
 }
 
 // read makes a batch of what arrives together.
-func (s *Source) read(ctx context.Context, c *conn) error {
+func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 	var messages []bridge.Message
 	var acks []byte
 	for size := 0; ; {
@@ -230,7 +248,9 @@ func (s *Source) read(ctx context.Context, c *conn) error {
 		case *packets.Publish:
 			s.noteSubscribed() // Those that were queued come before the answer to the subscription.
 			if !s.isRepeat(c, p) {
-				messages, size = append(messages, bridge.Message{Topic: p.Topic, Value: p.Payload, Retained: p.Retain, Filtered: true}), size+len(p.Payload)
+				m := bridge.Message{Topic: p.Topic, Value: p.Payload, Retained: p.Retain, Filtered: true}
+				m.Delivery = bridge.Delivery{PacketID: c.numbers.distinct(p.PacketID), Resent: p.Duplicate, Resumes: resumed}
+				messages, size, resumed = append(messages, m), size+len(p.Payload), false
 			}
 			if p.QoS == 1 {
 				acks = binary.BigEndian.AppendUint16(append(acks, packets.PUBACK<<4, 2), p.PacketID)
