@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/timeline"
@@ -109,20 +110,23 @@ func (r *Registry) Found(ctx context.Context, id string) error {
 type Founding struct {
 	// NeedsStores has the timeline confirmed only when three storage nodes with empty folders have agreed.
 	NeedsStores bool
-	// Instances are the cluster's first. A repeated founding leaves them as they are.
+	// Instances are the cluster's first.
 	Instances wire.Instances
 	// Restoring, unless it is nil, gives the cluster the tables of a point in an off-site copy.
 	Restoring *Restoring
 }
 
-// FoundAs is Found with options.
+// FoundAs is Found with options. Repeated with other ones, it replaces a founding that is only proposed, and otherwise fails with errs.Precondition.
 func (r *Registry) FoundAs(ctx context.Context, id string, o Founding) error {
 	old, err := r.Identity(ctx)
 	switch {
 	case errors.Is(err, errUnfounded):
-	case err == nil && old.Cluster == id && old.State == timeline.Proposed && old.NeedsStores && !o.NeedsStores:
-	case err != nil || old.Cluster == id:
+	case err != nil:
 		return err
+	case old.Cluster == id:
+		if replace, err := r.supersedes(ctx, o, old); !replace {
+			return err
+		}
 	case !old.FoundingRefused():
 		return errs.New(errs.Exists, "the masters already have cluster %s", old.Cluster)
 	}
@@ -135,6 +139,30 @@ func (r *Registry) FoundAs(ctx context.Context, id string, o Founding) error {
 	first.NeedsStores = o.NeedsStores
 	records := append(o.Restoring.records(), put(keyspace.ClusterKey, cluster{ID: id, Format: Latest}), put(keyspace.InstancesKey, o.Instances))
 	return r.ReplaceHistory(ctx, old, first, records...)
+}
+
+// supersedes reports whether a founding is to replace an earlier one of the same cluster.
+func (r *Registry) supersedes(ctx context.Context, o Founding, old Identity) (bool, error) {
+	ctx = kv.Unchecked(ctx)
+	instances, err := r.Instances(ctx)
+	if err != nil {
+		return false, err
+	}
+	had, err := r.Source(ctx, ids.FirstOffsite)
+	if err != nil && !errs.Is(err, errs.NotFound) {
+		return false, err
+	}
+	wanted := cmp.Or(o.Restoring, new(Restoring)).Source
+	proposed := old.State == timeline.Proposed && old.Cause == timeline.Founding
+	switch {
+	case had.URL == wanted.URL && had.Original == wanted.Original && instances.Any == o.Instances.Any && slices.Equal(instances.Names, o.Instances.Names):
+		return proposed && old.NeedsStores && !o.NeedsStores, nil
+	case had.URL != "" && wanted.URL == "":
+		return false, errs.New(errs.Precondition, "an earlier attempt has begun to restore %s: give that with --from, or use empty folders", had.URL)
+	case !proposed && !old.FoundingRefused():
+		return false, errs.New(errs.Precondition, "an earlier attempt has founded the cluster, from another point or with other instances: use empty folders")
+	}
+	return true, nil
 }
 
 // Propose ends the current timeline and proposes another. A recovery also holds back all deletes.
