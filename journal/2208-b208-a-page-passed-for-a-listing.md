@@ -10,7 +10,7 @@ The S3 library takes any XML for an empty listing, any 200 for a success and any
 
 ## Fix
 
-One transport checks every answer of a bucket against its request, in place of the checks that some callers had. A sweep fails if its own pins are not listed, and a founding if neither its point nor a later one is.
+One transport checks every answer of a bucket against its request. A write must have an ETag, or is read back. A sweep fails if its own pins are not listed, and a founding if neither its point nor a later one is.
 Without TLS, an etcd listing or an absent key is believed only once a second request has counted as many keys at the same revision.
 
 ## Test

@@ -675,3 +675,9 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2325](2325-b325-a-killed-brokers-old-queue.md) B325: A killed broker's old queue undid corrections
 - [2326](2326-b326-two-mappings-one-group.md) B326: Two Kafka bridges with different mappings each wrote half
 - [2327](2327-b327-a-bridge-outlived-its-table.md) B327: A bridge wrote to a later table of its table's name
+- [2239](2239-b239-compact-did-nothing.md) B239: `tern compact` reported success, and left deleted data
+- [2266](2266-b266-merges-of-large-cells.md) B266: a merge of large cells took a server past its memory
+- [2296](2296-b296-a-drop-waited-for-good.md) B296: a drop waited for a merge that never came
+- [2297](2297-b297-an-age-limit-stopped-writes.md) B297: setting an age limit stopped writes
+- [2298](2298-b298-a-delete-read-the-whole-row.md) B298: a small delete held a wide row for seconds
+- [2317](2317-b317-a-repeated-init.md) B317: a repeated `tern init` restored the first attempt's point

@@ -356,10 +356,11 @@ func (w windows) recent() []int {
 		}
 	}
 	return indexesWhere(w.Slices, func(s *tablet.Slice) bool {
-		width, span := w.width, w.recentSpan
-		if s.Retention > 0 { // Otherwise all the windows of a short age limit would be recent once it is raised.
-			width, span = min(width, s.Retention/windowsPerRetention), min(span, s.Retention/recentPerRetention)
+		if s.Retention == 0 {
+			return false // The tiered policy may have left dozens, and a first age limit would stop the writers.
 		}
+		// Otherwise all the windows of a short age limit would be recent once it is raised.
+		width, span := min(w.width, s.Retention/windowsPerRetention), min(w.recentSpan, s.Retention/recentPerRetention)
 		// Old windows are left out even if a wrong clock has put a cell of the future in each.
 		near := max(middle(s)-now, now-middle(s)) <= width
 		return !hasPuts(s) && s.Written >= now-span || near && s.MaxTimestamp >= now-span && s.MinTimestamp <= now+span

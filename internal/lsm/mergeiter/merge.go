@@ -273,7 +273,10 @@ func advance(sources []*source) {
 	}
 }
 
-func (s *source) advance() { s.span, s.err = s.Cursor.Next() }
+func (s *source) advance() {
+	s.span.Block, s.cell.Value = nil, nil // They may be huge.
+	s.span, s.err = s.Cursor.Next()
+}
 
 // place puts a source that is in neither list where it belongs.
 func (m *merger) place(s *source) {

@@ -232,11 +232,13 @@ func (r *reader) filter(partition *entry) (filter, error) {
 	return unseal(b), nil
 }
 
+// blockCopies are the block as it is stored and decoded, and the decoder's scratch.
+const blockCopies = 3
+
 // open opens the block of e in b, and loads its rows. It calls ahead to learn
 // what to ask for if it has to go to the source. A lasting block stays valid after the reader is closed.
 func (r *reader) open(b *block.Block, e *entry, lasting bool, ahead func() extent) error {
-	const copies = 3 // Stored, decoded, and the decoder's scratch.
-	if err := r.memory.Fit(int(e.length()), copies); err != nil {
+	if err := r.memory.Fit(int(e.length()), blockCopies); err != nil {
 		return err
 	}
 	encoded, borrowed, err := r.encodedBlock(e.extent, ahead)
@@ -252,7 +254,7 @@ func (r *reader) open(b *block.Block, e *entry, lasting bool, ahead func() exten
 		err = b.Open(encoded)
 	}
 	if err == nil {
-		if err := r.memory.Fit(b.Size(), copies); err != nil {
+		if err := r.memory.Fit(b.Size(), blockCopies); err != nil {
 			return err
 		}
 		b.TrustSummary()

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
@@ -27,9 +29,10 @@ type Env struct {
 	// children of a split share is counted once.
 	Memtables memtable.Budget
 
-	cache    *sstable.Cache
-	horizon  func() int64
-	gapCells int // See defaultGapCells.
+	cache     *sstable.Cache
+	horizon   func() int64
+	gapCells  int                 // See defaultGapCells.
+	mergeRoom *semaphore.Weighted // Of mergeRoomBytes.
 
 	mu    sync.Mutex
 	files map[ids.File]int // How many slices of live editions are in each file.
@@ -38,7 +41,7 @@ type Env struct {
 // NewEnv returns an Env whose tablets read through the cache. The function gives one horizon
 // for all, in microseconds, and never goes back. It may be nil if Time is to be set.
 func NewEnv(cache *sstable.Cache, horizon func() int64) *Env {
-	return &Env{cache: cache, horizon: horizon, gapCells: defaultGapCells, files: map[ids.File]int{}}
+	return &Env{cache: cache, horizon: horizon, gapCells: defaultGapCells, mergeRoom: semaphore.NewWeighted(mergeRoomBytes), files: map[ids.File]int{}}
 }
 
 // InUse returns the files that an open tablet or an open View may read.

@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sort"
@@ -41,14 +42,9 @@ func (v *View) Prepare(ctx context.Context, mutations []cell.Cell) ([]cell.Cell,
 			columns.add(m, &fs.Find(m.Family).Rule)
 		}
 	}
-	row := v.scan(ctx, keys.Single(mutations[0].Row), ScanOptions{}, *pin, nil)
-	defer row.Close()
-	for c, err := range block.Cells(row) {
-		if err != nil {
+	for _, wanted := range columns.bounds() {
+		if err := columns.read(v.scan(ctx, keys.Single(mutations[0].Row), ScanOptions{Wanted: &wanted}, *pin, nil), wanted.Columns); err != nil {
 			return nil, err
-		}
-		if col := columns.find(c); col != nil {
-			columns.insert(col, len(col.versions), c)
 		}
 	}
 
@@ -77,6 +73,7 @@ type columns struct {
 }
 
 type column struct {
+	key      []byte // Its cell.ColumnKey.
 	rule     *schema.Rule
 	versions []int64 // Newest first. It lacks those that had expired before the write.
 }
@@ -85,7 +82,37 @@ func (cs columns) add(c *cell.Cell, rule *schema.Rule) {
 	if cs.byName[string(c.Family)] == nil {
 		cs.byName[string(c.Family)] = map[string]*column{}
 	}
-	cs.byName[string(c.Family)][string(c.Qualifier)] = &column{rule: rule}
+	cs.byName[string(c.Family)][string(c.Qualifier)] = &column{key: cell.ColumnKey(c.Family, c.Qualifier), rule: rule}
+}
+
+// bounds returns what to scan the row for: each column by itself, or else a few runs of them.
+func (cs columns) bounds() (all []cell.Bounds) {
+	const mostScans = 8 // Each may pass over all that the memtables have of the row.
+	var names [][]byte
+	for _, family := range cs.byName {
+		for _, col := range family {
+			names = append(names, col.key)
+		}
+	}
+	slices.SortFunc(names, bytes.Compare)
+	for run := range slices.Chunk(names, (len(names)+mostScans-1)/mostScans) {
+		all = append(all, cell.Bounds{Until: cell.Forever, Columns: keys.Range{Start: run[0], End: keys.After(run[len(run)-1])}})
+	}
+	return all
+}
+
+// read takes the versions of the columns in a range from a scan, which may have parts of others too. It closes the scan.
+func (cs columns) read(row block.Cursor, whole keys.Range) error {
+	defer row.Close()
+	for c, err := range block.Cells(row) {
+		if err != nil {
+			return err
+		}
+		if col := cs.find(c); col != nil && whole.Contains(col.key) {
+			cs.insert(col, len(col.versions), c)
+		}
+	}
+	return nil
 }
 
 func (cs columns) find(c *cell.Cell) *column { return cs.byName[string(c.Family)][string(c.Qualifier)] }

@@ -48,9 +48,10 @@ type Block struct {
 	summary Summary // As the header declares it; Load checks it.
 	// Unless that range is empty, Load may leave out the values of the cells outside [narrowFrom, narrowTo).
 	narrowFrom, narrowTo int
-	valueField           field // See NarrowValues.
-	trusted              bool  // See TrustSummary.
-	borrowed             bool  // See OpenBorrowed.
+	valueField           field                  // See NarrowValues.
+	trusted              bool                   // See TrustSummary.
+	borrowed             bool                   // See OpenBorrowed.
+	fetch                func() ([]byte, error) // Returns the encoded values of a parked block.
 
 	resets uint64
 }
@@ -95,6 +96,7 @@ func (b *Block) Reset() {
 	b.count, b.size, b.missing = 0, 0, missingNothing
 	b.encoded, b.rest, b.borrowed, b.trusted = nil, nil, false, false
 	b.narrowFrom, b.narrowTo, b.valueField = 0, 0, field{}
+	b.fetch = nil
 	b.resets++
 }
 

@@ -231,7 +231,32 @@ func (b *Block) LoadKeys() error {
 	return b.load(missingValues)
 }
 
+// Park is LoadKeys, and then lets go of what Open was given. If the values are needed, Load has fetch return the same bytes.
+func (b *Block) Park(fetch func() ([]byte, error)) error {
+	if err := b.LoadKeys(); err != nil || b.missing != missingValues {
+		return err
+	}
+	from, length := cap(b.encoded)-cap(b.rest), len(b.rest)
+	b.encoded, b.rest = nil, nil
+	b.fetch = func() ([]byte, error) {
+		encoded, err := fetch()
+		if err != nil {
+			return nil, err
+		}
+		return encoded[from:][:length], nil
+	}
+	return nil
+}
+
 func (b *Block) load(leave missing) error {
+	if b.fetch != nil {
+		values, err := b.fetch()
+		if err != nil {
+			return err
+		}
+		b.rest = values
+		defer func() { b.rest = nil }()
+	}
 	if err := b.LoadRows(); err != nil {
 		return err
 	}

@@ -49,8 +49,6 @@ func (c checkedAnswers) check(request *http.Request, answer *http.Response) erro
 		return c.checkListing(query, answer)
 	case request.Header.Get("Range") != "":
 		return checkRange(request.Header.Get("Range"), answer)
-	case request.Method == http.MethodPut && answer.Header.Get("ETag") == "":
-		return errors.New("it has no ETag")
 	case request.Method == http.MethodPut || request.Method == http.MethodDelete:
 		body, err := buffer(answer)
 		if err == nil && len(bytes.TrimSpace(body)) > 0 {

@@ -13,6 +13,7 @@ import (
 	"crypto/md5"
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -209,9 +210,18 @@ func (b *Bucket) put(ctx context.Context, name string, data []byte) error {
 }
 
 func (b *Bucket) putWith(ctx context.Context, name string, data []byte, o minio.PutObjectOptions) error {
-	o.DisableContentSha256 = true
-	_, err := b.core.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(data), "", o)
+	tag, err := b.send(ctx, name, data, o)
+	if err == nil && tag == "" {
+		return errors.New("the answer has no ETag, and so is not the store's: check what is in front of it")
+	}
 	return err
+}
+
+// send returns the object's ETag. A caller that does not read the object back must see that there is one.
+func (b *Bucket) send(ctx context.Context, name string, data []byte, o minio.PutObjectOptions) (string, error) {
+	o.DisableContentSha256 = true
+	stored, err := b.core.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(data), "", o)
+	return stored.ETag, err
 }
 
 // checksum is an MD5, the only kind that every store checks.

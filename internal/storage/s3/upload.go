@@ -108,7 +108,10 @@ func (b *Bucket) ReadBack(ctx context.Context, name string, size int64, last []b
 func (u *Upload) complete() error {
 	b := u.bucket
 	if u.sent == nil {
-		return b.Put(u.ctx, u.name, u.filling)
+		return b.explain("writing", u.name, b.writes.pass(u.ctx, len(u.filling) >= largeWriteBytes, func(ctx context.Context) error {
+			_, err := b.send(ctx, u.name, u.filling, minio.PutObjectOptions{})
+			return err
+		}))
 	}
 	err := u.sending.Wait()
 	if err == nil {

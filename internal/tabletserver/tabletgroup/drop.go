@@ -113,7 +113,8 @@ var errDropsAhead = errs.New(errs.Busy, "a tablet has had many ranges dropped, a
 func (tg *Group) refuseDrop(tab *tabletState, now, then tablet.Contents) error {
 	// A merge may need the drop first: to get room on full disks, or to be rid of a file that cannot be read.
 	canMerge := !tg.Log.OutOfRoom() && !tab.CompactionFailedLately()
-	starvesMerging := canMerge && tab.DroppedSinceCompaction && compaction.Depth(then) > compaction.MaxDepth
+	// None is due unless the tablet is too deep as it stands.
+	starvesMerging := canMerge && tab.DroppedSinceCompaction && min(compaction.Depth(tab.Data.Contents()), compaction.Depth(then)) > compaction.MaxDepth
 	if starvesMerging {
 		return errDropsAhead
 	}

@@ -186,10 +186,14 @@ func (tg *Group) Compact(ctx context.Context, tablets []wire.Location) (done []i
 			found = append(found, tab)
 		}
 	}
-	if err := tg.maintenance.CompactWhole(ctx, stored(found)); err != nil {
+	merged, err := tg.maintenance.CompactWhole(ctx, stored(found))
+	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(flushed, func(i int) bool { return tg.find(&tablets[i]) == nil }), nil
+	return slices.DeleteFunc(flushed, func(i int) bool { // The master orders these again.
+		tab := tg.find(&tablets[i])
+		return tab == nil || !merged[&tab.Tablet]
+	}), nil
 }
 
 // ExpireLog has all that is in the log now leave the disks soon.

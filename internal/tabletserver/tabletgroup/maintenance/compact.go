@@ -170,7 +170,7 @@ func (m *Manager) compactInBackground() {
 			}
 			m.merges.Add(1)
 			running.Go(func() {
-				err := m.compact(batch, false)
+				_, err := m.compact(batch, false)
 				if m.group.Report("compacting", err); err != nil {
 					_ = backoff.Sleep(m.ctx, failurePause)
 				}
@@ -214,18 +214,24 @@ func (m *Manager) reserveNeediest(evenMild bool) (batch []*Tablet) {
 	return batch
 }
 
-// CompactWhole merges each tablet's slices into one, or one for each time window.
-func (m *Manager) CompactWhole(ctx context.Context, tablets []*Tablet) error {
+// CompactWhole merges each tablet's slices into one, or one for each time window. It returns the tablets
+// whose results were committed: a change of rules, a drop or a fetch meanwhile may spoil one.
+func (m *Manager) CompactWhole(ctx context.Context, tablets []*Tablet) (map[*Tablet]bool, error) {
+	committed := map[*Tablet]bool{}
 	for len(tablets) > 0 {
 		var batch []*Tablet
 		for bytes := int64(0); len(tablets) > 0 && bytes < mergeBytes && len(batch) < mergeTablets; tablets = tablets[1:] {
 			batch, bytes = append(batch, tablets[0]), bytes+tablets[0].Row().Bytes
 		}
-		if err := m.compactWhole(ctx, batch); err != nil {
-			return err
+		done, err := m.compactWhole(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range done {
+			committed[t] = true
 		}
 	}
-	return nil
+	return committed, nil
 }
 
 // reserveAll waits at each tablet for the merge that is running, and for earlier orders. If it fails, it has reserved none.
@@ -256,11 +262,17 @@ type pendingCompaction struct {
 	Table ids.Table
 	Keys  keys.Range
 	tablet.Compacted
+	taken bool // Into a revision.
+}
+
+func (t *Tablet) pending(done tablet.Compacted) pendingCompaction {
+	return pendingCompaction{Table: t.Table, Keys: t.Keys, Compacted: done}
 }
 
 // compact merges what the reserved tablets need merged, or else all that they
 // have. It holds no change lock while it works, so they may flush, split or leave.
-func (m *Manager) compact(batch []*Tablet, everything bool) (err error) {
+// It returns those that have taken their results, or have no slices.
+func (m *Manager) compact(batch []*Tablet, everything bool) (merged []*Tablet, err error) {
 	defer unreserve(batch)
 	defer func() {
 		for _, t := range batch {
@@ -275,14 +287,22 @@ func (m *Manager) compact(batch []*Tablet, everything bool) (err error) {
 	for i, t := range batch {
 		done, err := m.compactOne(t, everything, out, paced)
 		if t.merging.failed.Store(err != nil); err != nil {
-			return err
+			return nil, err
 		}
-		results[i] = pendingCompaction{t.Table, t.Keys, done}
+		results[i] = t.pending(done)
 	}
 	if err := out.Finish(); err != nil {
-		return err
+		return nil, err
 	}
-	return m.commitMerged(results)
+	if err := m.commitMerged(results); err != nil {
+		return nil, err
+	}
+	for i, t := range batch {
+		if results[i].taken || len(t.Row().Contents.Slices) == 0 {
+			merged = append(merged, t)
+		}
+	}
+	return merged, nil
 }
 
 // commitMerged puts the outputs into the tablets that now have the inputs, and drops what has expired.
@@ -328,10 +348,10 @@ func (m *Manager) compactOne(t *Tablet, everything bool, out *Output, paced *pac
 
 // takeMerged reports whether it has changed anything.
 func (r *Revision) takeMerged(results []pendingCompaction) (changed bool) {
-	for _, m := range results {
+	for i, m := range results {
 		if len(m.Inputs) > 0 && m.Table == r.Table && m.Keys.Overlaps(r.Keys) {
 			if contents, ok := r.Next.Contents.WithCompacted(r.Keys, m.Compacted); ok {
-				r.Next.Contents, changed = contents, true
+				r.Next.Contents, changed, results[i].taken = contents, true, true
 			}
 		}
 	}
@@ -386,6 +406,6 @@ func (r *Revision) CompactNow(ctx context.Context, out *Output) error {
 		return err
 	}
 	done, err := view.Compact(ctx, plan.Job, file)
-	r.takeMerged([]pendingCompaction{{r.Table, r.Keys, done}})
+	r.takeMerged([]pendingCompaction{r.pending(done)})
 	return err
 }

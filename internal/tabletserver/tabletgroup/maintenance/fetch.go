@@ -118,7 +118,7 @@ func (f *fetcher) fetch(b *fetchBatch) error {
 		if err != nil {
 			return err
 		}
-		results = append(results, pendingCompaction{t.Table, t.Keys, done})
+		results = append(results, t.pending(done))
 	}
 	if err := out.Finish(); err != nil {
 		return err

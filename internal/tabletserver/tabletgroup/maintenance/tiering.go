@@ -183,7 +183,7 @@ func (p *tieringPass) step(t *Tablet) (stepped bool, err error) {
 		p.uploadFailed = p.uploadFailed || step.kind == uploadStep
 		return false, err
 	}
-	return true, p.commitMerged([]pendingCompaction{{t.Table, t.Keys, done}})
+	return true, p.commitMerged([]pendingCompaction{t.pending(done)})
 }
 
 // write returns once the step's file is durable and, if it is in the bucket, has been read back.
@@ -214,27 +214,28 @@ func (m *Manager) write(view *tablet.View, step tieringStep, out *Output) (done 
 // compactWhole merges all that the tablets have. For a tiered table it keeps the background steps
 // away, since one would spoil it. If it reads from the bucket it also uploads its output
 // before it returns, so that the storage nodes never hold more than one batch.
-func (m *Manager) compactWhole(ctx context.Context, batch []*Tablet) error {
+func (m *Manager) compactWhole(ctx context.Context, batch []*Tablet) (merged []*Tablet, _ error) {
 	tiered := slices.ContainsFunc(batch, (*Tablet).tiered)
 	if tiered {
 		if err := m.tieringTurn.Acquire(ctx, 1); err != nil {
-			return err
+			return nil, err
 		}
 		defer m.tieringTurn.Release(1)
 	}
 	defer m.compactDue.Raise() // Background merges have passed these tablets over meanwhile.
 	if err := reserveAll(ctx, batch); err != nil {
-		return err
+		return nil, err
 	}
 	fromBucket := slices.ContainsFunc(batch, func(t *Tablet) bool { return anyInBucket(t.Data.Contents().Slices) })
-	if err := m.compact(batch, true); err != nil || !tiered || !fromBucket {
-		return err
+	merged, err := m.compact(batch, true)
+	if err != nil || !tiered || !fromBucket {
+		return merged, err
 	}
 	pass := tieringPass{Manager: m, onlyUploads: true}
 	for _, t := range batch {
 		if err := pass.visit(t); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return merged, nil
 }
