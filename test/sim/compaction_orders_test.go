@@ -56,8 +56,8 @@ func TestBugADropWaitsForNoMergeThatIsNotDue(t *testing.T) {
 			tr.must(tr.admin.Flush(ctx, "aged"))
 		}
 		load(100*day, 100, 50, func(device int, at time.Time) string { return fmt.Sprintf("truck-%03d#%d", device, at.Unix()) })
-		for week := time.Duration(12); week > 0; week-- {
-			load(week*7*day, 10, 1, func(device int, _ time.Time) string { return fmt.Sprint("driver-", device) })
+		for ago := 12 * 7 * day; ago > 0; ago -= 7 * day {
+			load(ago, 10, 1, func(device int, _ time.Time) string { return fmt.Sprint("driver-", device) })
 		}
 		for _, prefix := range []string{"truck-050#", "truck-"} {
 			rows := keys.Prefix([]byte(prefix))
