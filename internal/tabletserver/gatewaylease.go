@@ -48,6 +48,15 @@ func (s *gatewayLeaseState) unleased() error {
 	return nil
 }
 
+// Now returns the cluster time. It fails with errs.Busy until the server has learnt that.
+func (s *GatewayLease) Now() (time.Time, error) {
+	follower := s.time.Load()
+	if follower == nil || s.now.Load() == nil {
+		return time.Time{}, errs.New(errs.Busy, "this server has not joined the cluster, and so does not know the time")
+	}
+	return time.UnixMicro(follower.Now().Micros), nil
+}
+
 // Cutoff is that of the latest clock.Record that the server has, or else zero.
 func (s *GatewayLease) Cutoff(age time.Duration) int64 {
 	if follower := s.time.Load(); follower != nil {

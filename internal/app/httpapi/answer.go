@@ -50,6 +50,9 @@ func (a *answer) sendIfFull() error {
 	if !a.streams {
 		return invalid("an answer of over %d KiB needs HTTP/1.1, since HTTP/1.0 could not show that it had broken off: check any proxy", pieceBytes>>10)
 	}
+	if a.contentType == csvType { // A part of a line would parse, with a false value.
+		return a.send(len(a.text))
+	}
 	// The end of the last line stays back, so that the text is cut within a line even if this process dies.
 	return a.send(len(a.text) - len("}\n"))
 }
@@ -76,7 +79,10 @@ func (a *answer) finish(err error) error {
 	case err != nil && !a.begun:
 		return err
 	case err != nil:
-		a.text = a.text[:bytes.IndexByte(a.text, '\n')+1] // The end of the line that has been begun.
+		if a.contentType == csvType {
+			a.text = a.text[:0]
+		}
+		a.text = a.text[:bytes.IndexByte(a.text, '\n')+1] // The end of the line that has been begun, if any.
 		a.text = append(a.text, breakMark+strings.NewReplacer(`"`, `'`, ";", ":", ",", "").Replace(keys.Escape([]byte(err.Error())))...)
 		_ = a.send(len(a.text)) // The first error matters more.
 		return brokenOff{err}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -23,7 +24,7 @@ var errTooMany = fmt.Errorf("a request may write %d cells, of %d MiB with their 
 
 // batch is the rows of a write, a line of JSON for each.
 type batch struct {
-	cutoff Cutoff
+	cutoff func(age time.Duration) int64
 
 	escaped, literal bool // \xNN is a byte; or four characters. With neither, it is refused.
 

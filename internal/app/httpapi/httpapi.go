@@ -48,13 +48,17 @@ type Mux interface {
 // ClientFor returns the client that acts for a caller, with no more rights than the caller has.
 type ClientFor func(*http.Request) (*client.Client, error)
 
-// Cutoff returns the timestamp before which cells with an age limit have expired.
-type Cutoff func(age time.Duration) int64
+// Clock is the cluster's time. That of the server's machine may be wrong.
+type Clock interface {
+	Now() (time.Time, error)
+	// Cutoff returns the timestamp before which cells with an age limit have expired.
+	Cutoff(age time.Duration) int64
+}
 
 type api struct {
 	life      context.Context // Ends the writes, which outlast their requests.
 	clientFor ClientFor
-	cutoff    Cutoff
+	clock     Clock
 	timed     *metrics.Calls
 
 	reads, writes, requests, memory *budget.Budget
@@ -63,9 +67,9 @@ type api struct {
 }
 
 // Mount adds the API, whose writes end with ctx.
-func Mount(ctx context.Context, mux Mux, clientFor ClientFor, cutoff Cutoff, timed *metrics.Calls) {
+func Mount(ctx context.Context, mux Mux, clientFor ClientFor, clock Clock, timed *metrics.Calls) {
 	a := &api{
-		life: ctx, clientFor: clientFor, cutoff: cutoff, timed: timed,
+		life: ctx, clientFor: clientFor, clock: clock, timed: timed,
 		reads: budget.New("reads", maxReads), writes: budget.New("writes", maxWrites),
 		requests: budget.New("large requests", maxRequestBytes), memory: budget.New("reads of large rows", maxChargedBytes),
 	}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"net/url"
 	"slices"
@@ -19,14 +20,15 @@ import (
 // Once one is wrong the methods return anything, so callers check only with done.
 type params struct {
 	given    url.Values
+	clock    Clock
 	known    []string // Those that have been asked for.
 	families []string // Those that columns have named.
 	err      error
 }
 
-func parseParams(query string) *params {
+func (a *api) parseParams(query string) *params {
 	given, err := url.ParseQuery(query)
-	p := &params{given: given}
+	p := &params{given: given, clock: a.clock}
 	if err != nil {
 		p.fail("malformed parameters: %w", err)
 	}
@@ -131,7 +133,14 @@ func (p *params) rows() keys.Range {
 
 // times reads from and to.
 func (p *params) times() (from, until int64) {
-	from, until, err := rowtext.ParseTimes(p.text("from"), p.text("to"), time.Now())
+	fromText, toText := p.text("from"), p.text("to")
+	var now time.Time
+	var err error
+	if strings.Contains(fromText+toText, "now") {
+		now, err = p.clock.Now()
+		p.err = cmp.Or(p.err, err)
+	}
+	from, until, err = rowtext.ParseTimes(fromText, toText, now)
 	if err != nil {
 		p.fail("%w (in a URL, write + as %%2B)", err)
 	}

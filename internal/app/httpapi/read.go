@@ -88,13 +88,13 @@ func (a *api) paramsOf(c *call, w http.ResponseWriter, r *http.Request) (*params
 		if r.ContentLength != 0 {
 			return nil, invalid("a GET has no body: put the parameters in the URL")
 		}
-		return parseParams(r.URL.RawQuery), nil
+		return a.parseParams(r.URL.RawQuery), nil
 	}
 	if mediaType(r) != formType {
 		return nil, invalid("the Content-Type must be %s", formType)
 	}
 	body, err := c.readBody(w, r, a.requests, maxFormBytes)
-	return parseParams(r.URL.RawQuery + "&" + strings.TrimRight(string(body), "\r\n")), err
+	return a.parseParams(r.URL.RawQuery + "&" + strings.TrimRight(string(body), "\r\n")), err
 }
 
 // format reads that parameter. CSV begins with the header.

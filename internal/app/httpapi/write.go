@@ -40,8 +40,8 @@ func (a *api) beginWrite(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request) (*batch, error) {
-	p := parseParams(r.URL.RawQuery)
-	rows := &batch{escaped: p.flag("escaped"), literal: p.flag("literal"), cutoff: a.cutoff}
+	p := a.parseParams(r.URL.RawQuery)
+	rows := &batch{escaped: p.flag("escaped"), literal: p.flag("literal"), cutoff: a.clock.Cutoff}
 	if rows.escaped && rows.literal {
 		p.fail("give either escaped or literal")
 	}

@@ -65,13 +65,13 @@ func (n *node) mountConsole() {
 }
 
 // mountAPI has the HTTP API act through the clients of a server's gateway, until ctx ends.
-func (n *node) mountAPI(ctx context.Context, clientFor admission.ClientFor, cutoff httpapi.Cutoff) {
+func (n *node) mountAPI(ctx context.Context, clientFor admission.ClientFor, clock httpapi.Clock) {
 	httpapi.Mount(ctx, n.site, func(r *http.Request) (*client.Client, error) {
 		if ctx.Err() != nil {
 			return nil, errs.New(errs.Unreachable, "this server is stopping: ask another")
 		}
 		return clientFor(r.Context(), pages.Token(r))
-	}, cutoff, metrics.NewCalls(n.metrics, "tern_http_call"))
+	}, clock, metrics.NewCalls(n.metrics, "tern_http_call"))
 	n.hasAPI.Store(true)
 }
 

@@ -106,11 +106,11 @@ func (n *node) serveGateway(ctx context.Context, l net.Listener, reg *registry.R
 		pool := rpc.NewGatewayPool(rpc.TCP{})
 		defer pool.Close()
 		always := bigtable.Always(client.New(pool, []string{n.addr}))
-		n.mountAPI(ctx, always, gatewayLease.Cutoff)
+		n.mountAPI(ctx, always, gatewayLease)
 		return bigtable.ServeTLS(ctx, l, nil, always, host, n.Log, timed)
 	}
 	d := &deputies{node: n}
 	defer d.dismiss(func(string) bool { return true })
-	n.mountAPI(ctx, d.clientFor, gatewayLease.Cutoff)
+	n.mountAPI(ctx, d.clientFor, gatewayLease)
 	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, judgingHost{host, &n.keyring}, n.Log, timed)
 }

@@ -31,6 +31,7 @@ var adminCalls = []string{
 type adminServer struct {
 	adminpb.UnimplementedBigtableTableAdminServer
 	client *client.Client
+	host   admission.Host // May be nil.
 }
 
 func (s *adminServer) CreateTable(ctx context.Context, req *adminpb.CreateTableRequest) (*adminpb.Table, error) {

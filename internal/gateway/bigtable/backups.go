@@ -18,8 +18,20 @@ func completed(start *timestamppb.Timestamp) *adminpb.OperationProgress {
 	return &adminpb.OperationProgress{ProgressPercent: 100, StartTime: start, EndTime: timestamppb.Now()}
 }
 
+// now returns the cluster time, if the gateway is a server's.
+func (s *adminServer) now() (time.Time, error) {
+	if host, ok := s.host.(interface{ Now() (time.Time, error) }); ok {
+		return host.Now()
+	}
+	return time.Now(), nil
+}
+
 func (s *adminServer) CreateBackup(ctx context.Context, req *adminpb.CreateBackupRequest) (*longrunningpb.Operation, error) {
-	cluster, create, err := translate.ToCreateBackup(req, time.Now())
+	now, err := s.now()
+	if err != nil {
+		return nil, err
+	}
+	cluster, create, err := translate.ToCreateBackup(req, now)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +99,11 @@ func (s *adminServer) UpdateBackup(ctx context.Context, req *adminpb.UpdateBacku
 	if err != nil {
 		return nil, err
 	}
-	expires, err := translate.ToNewExpiry(b, req.Backup.ExpireTime, time.Now())
+	now, err := s.now()
+	if err != nil {
+		return nil, err
+	}
+	expires, err := translate.ToNewExpiry(b, req.Backup.ExpireTime, now)
 	if err == nil {
 		b, err = s.client.ExpireBackup(ctx, id, expires)
 	}
