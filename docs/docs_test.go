@@ -136,7 +136,7 @@ func TestNamedTestsAndIdentifiersExist(t *testing.T) {
 }
 
 func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
-	marked := regexp.MustCompile(`func (Test\w+)\(t \*testing.T\) \{\n(?:\t.*\n)*?\tif testkit\.KnownBug\(t, (\d+)\)`)
+	marked := regexp.MustCompile(`func (Test\w+)\(t \*testing.T\) \{\n(?:\t.*\n|\n)*?\t.*testkit\.KnownBug\(t, (\d+)\)`)
 	rows := map[string]string{}
 	for _, row := range regexp.MustCompile(`(?m)^\| \[?B(\d+).*`).FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
 		rows[row[1]] = row[0]

@@ -681,3 +681,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2297](2297-b297-an-age-limit-stopped-writes.md) B297: setting an age limit stopped writes
 - [2298](2298-b298-a-delete-read-the-whole-row.md) B298: a small delete held a wide row for seconds
 - [2317](2317-b317-a-repeated-init.md) B317: a repeated `tern init` restored the first attempt's point
+- [2324](2324-b324-an-expected-failure-excused-anything.md) B324: an expected failure excused any failure
+- [2328](2328-b328-gateways-went-by-their-own-clocks.md) B328: a gateway went by its machine's clock
+- [2329](2329-b329-broken-csv-ended-in-a-false-value.md) B329: an answer in CSV that broke off ended in a false value

@@ -278,9 +278,6 @@ func TestBugStrayStoreThatComesWithTheRestartBlocksIt(t *testing.T) {
 // The same, but the master that had been replaced has written a stamp, as it does when a server that hung with it rolls its log.
 func TestBugStrayStoreWithALostStampBlocksTheRestart(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 69) {
-		return
-	}
 	t.Parallel()
 	c := strayStore(t)
 	seen, err := filepath.Glob(filepath.Join(c.dir("store1"), "data", "seen.*"))
@@ -292,7 +289,11 @@ func TestBugStrayStoreWithALostStampBlocksTheRestart(t *testing.T) {
 	c.members = append(c.members, "store1")
 	c.start("master2", "store1")
 	c.wait(5 * time.Second)
-	mustCreateATable(c)
+	if err := createATable(c); err != nil {
+		testkit.KnownBug(t, 69)("no table can be made after the master's restart: %v", err)
+		return
+	}
+	c.mustServe()
 }
 
 // strayStore returns a cluster whose store1 is off, and has followed a master that had been replaced.
@@ -314,12 +315,16 @@ func strayStore(t *testing.T) *cluster {
 }
 
 func mustCreateATable(c *cluster) {
+	c.must("creating a table after the master's restart", createATable(c))
+	c.mustServe()
+}
+
+func createATable(c *cluster) error {
 	attempts := 0 // One that times out may still make its table, so each has another name.
-	c.must("creating a table after the master's restart", c.within(timeout, func() error {
+	return c.within(timeout, func() error {
 		c.start(c.members...)
 		attempts++
 		_, err := c.run(probeLimit, nil, "table", "create", fmt.Sprint("v", attempts), "f", "--timeout", "3s")
 		return err
-	}))
-	c.mustServe()
+	})
 }

@@ -21,20 +21,17 @@ import (
 // One read at a time may take more memory than the budget has, and this one's filter needs hours.
 func TestBugASlowFilterKeepsOthersFromLargeRows(t *testing.T) {
 	testkit.Slow(t)
-	readAmongSlowFilters(t, 1)
+	readAmongSlowFilters(t, 1, t.Errorf)
 }
 
 // What is left of B87. Each of these reads is ended in time, but another of them is nearly always next.
 func TestBugManySlowFiltersKeepOthersFromLargeRows(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 87) {
-		return
-	}
-	readAmongSlowFilters(t, 16)
+	readAmongSlowFilters(t, 16, testkit.KnownBug(t, 87))
 }
 
 // If there are several slow callers, each sends its read again when that has ended.
-func readAmongSlowFilters(t *testing.T, callers int) {
+func readAmongSlowFilters(t *testing.T, callers int, keptOut testkit.Errorf) {
 	r := newRig(struct{ testing.TB }{t}, local.Options{Secure: true, Servers: 1})
 	table, value := r.client.Table(rigTable), bytes.Repeat([]byte("a"), 32<<20)
 	for _, row := range []string{"theirs", "ours"} {
@@ -72,7 +69,7 @@ func readAmongSlowFilters(t *testing.T, callers int) {
 	within, stop := context.WithTimeout(ctx, 45*time.Second)
 	defer stop()
 	if _, err := table.Get(within, []byte("ours")); err != nil {
-		t.Errorf("another large row could not be read: %v", err)
+		keptOut("another large row could not be read: %v", err)
 	}
 }
 

@@ -265,16 +265,13 @@ func TestInALargeClusterAWriteThatLeavesASilentRelayUndoesNoLaterOne(t *testing.
 }
 
 func TestBugASilentRelayAndDeputyStallALargeClustersWrites(t *testing.T) {
-	if testkit.KnownBug(t, 193) {
-		return
-	}
 	onLargeStage(t, func(st *largeStage) {
 		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("B"), st.owners[0].Name))
 		defer st.relieveRelay().Pause()()
 		defer st.relays[1].Pause()()
 		began := time.Now()
 		if st.must(st.writeAll("f", "second")); time.Since(began) >= time.Second {
-			t.Errorf("the write took %v", time.Since(began))
+			testkit.KnownBug(t, 193)("the write took %v", time.Since(began))
 		}
 	})
 }

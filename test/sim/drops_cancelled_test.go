@@ -369,15 +369,26 @@ func (c *withholdingConn) Close() error {
 
 // B123. Every request takes 3 s to arrive, so an attempt that is to land at all must outlast the sender's last word by that much.
 func TestBugACancelledWriteWaitsLongOverAVerySlowLink(t *testing.T) {
-	if testkit.KnownBug(t, 123) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
-		far := st.distantClient("distant client", 3*time.Second)
+		far := st.warmClient()
 		defer far.Close()
-		st.must(put(st.within(serviceLimit), far, "a", "old"))
-		defer st.owner.Pause()()
-		st.requireReturnsSoon(far, "new", 100*time.Millisecond)
+		host := st.clients[len(st.clients)-1]
+		defer host.SlowNetwork(3 * time.Second)()
+		for range 3 {
+			st.must(put(st.within(2*serviceLimit), far, "a", "old"))
+		}
+		ctx, cancel := context.WithCancel(st.ctx)
+		defer cancel()
+		cancelled := make(chan time.Time, 1)
+		st.before(step(host, string(wire.Write), nil), func() func() {
+			time.AfterFunc(time.Second, st.owner.Pause())
+			time.AfterFunc(100*time.Millisecond, func() { cancel(); cancelled <- time.Now() })
+			return func() {}
+		})
+		st.requireUnknown(far.Table(notes).Apply(ctx, []byte("a"), note("new")))
+		if late := time.Since(<-cancelled); late > 2*time.Second {
+			testkit.KnownBug(t, 123)("the write returned %v after its context had ended", late)
+		}
 	})
 }
 

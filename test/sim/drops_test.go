@@ -276,9 +276,6 @@ func TestBugADropOfRowsFromVeryFarIsOvertakenWithoutEnd(t *testing.T) {
 // What is left of B83. Drops take turns as they arrive, but a later one waits only a moment for an earlier one that is under way.
 // Here each round of one drop is slow between the master and the tablet, as on busy cores, and another drop begins meanwhile.
 func TestBugADropThatIsSlowInsideTheClusterIsOvertakenWithoutEnd(t *testing.T) {
-	if testkit.KnownBug(t, 83) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		slow, err := st.connect(st.within(serviceLimit))
 		st.must(err)
@@ -306,7 +303,7 @@ func TestBugADropThatIsSlowInsideTheClusterIsOvertakenWithoutEnd(t *testing.T) {
 		st.must(slow.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c")))) // By itself it is quick enough.
 		contested.Store(true)
 		if err := slow.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c"))); err != nil {
-			t.Errorf("the drop was sent %d times while %d others succeeded: %v", rounds.Load()-1, others.Load(), err)
+			testkit.KnownBug(t, 83)("the drop was sent %d times while %d others succeeded: %v", rounds.Load()-1, others.Load(), err)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -466,14 +467,15 @@ func TestABusyLogRollsOnSmallDisks(t *testing.T) {
 // B61. What was logged while room was ample is not padded. The room then shrinks to a dozen times that log, which is less than its files.
 func TestBugALogFromAmpleTimesOutgrowsItsReserve(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.KnownBug(t, 61) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		smallLogFill(st)
 		st.shrunk.Store(smallLogSetting().capacity)
 		all(st.owner.kill(), st.stores[0].kill(), st.stores[1].kill(), st.stores[2].kill())()
 		_, err := st.admin.Table(smallLogTable).Get(st.within(serviceLimit), []byte("device-00000"))
+		if errors.Is(err, context.DeadlineExceeded) {
+			testkit.KnownBug(t, 61)("the tablet is not served: %v", err)
+			return
+		}
 		st.must(err)
 	})
 }

@@ -54,9 +54,6 @@ func TestBugALostFileOfTheCatalogLeavesNoWayBack(t *testing.T) {
 // Most masters freeze for a few seconds, and no server comes to harm. If all are fenced for that, every
 // log must be replayed at once, which takes over a minute if the logs are large.
 func TestBugAFreezeOfTheMastersCostsEveryServerARecovery(t *testing.T) {
-	if testkit.KnownBug(t, 82) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "before")
 		before := st.rows(notes)[0].Owner
@@ -67,7 +64,7 @@ func TestBugAFreezeOfTheMastersCostsEveryServerARecovery(t *testing.T) {
 		time.Sleep(lapse)
 		st.expect("a", "before")
 		if now := st.rows(notes)[0].Owner; now != before {
-			st.t.Errorf("the tablet of a healthy server was recovered: it went from %+v to %+v", before, now)
+			testkit.KnownBug(t, 82)("the tablet of a healthy server was recovered: it went from %+v to %+v", before, now)
 		}
 	})
 }
@@ -121,9 +118,6 @@ func TestBugADropOfRowsIsOvertakenWithoutEnd(t *testing.T) {
 
 // The catalog's server freezes for less than its lease, just as a paused tablet commits. The tablet's own server runs.
 func TestBugACatalogThatFreezesAtTheCommitStallsATablet(t *testing.T) {
-	if testkit.KnownBug(t, 104) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		longest := st.longestWaits(func() {
 			frozen := st.before(step(st.receiver.Host, "catalog.swap", nil), func() func() {
@@ -134,7 +128,7 @@ func TestBugACatalogThatFreezesAtTheCommitStallsATablet(t *testing.T) {
 			st.await(frozen)
 		})
 		if max(longest.write, longest.read) > time.Second {
-			st.t.Errorf("a write waited %v, and a read %v", longest.write, longest.read)
+			testkit.KnownBug(t, 104)("a write waited %v, and a read %v", longest.write, longest.read)
 		}
 	})
 }

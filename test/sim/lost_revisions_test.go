@@ -222,9 +222,6 @@ func TestNoCellExpiresByAHearingThatNoStorageNodeHas(t *testing.T) {
 
 // B172. Two of five failure domains miss the vote, and may have a stamp that the records lack. They return with none.
 func TestBugAClientStaysOutThoughTheLateStorageNodesAgree(t *testing.T) {
-	if testkit.KnownBug(t, 172) {
-		return
-	}
 	s := calm()
 	s.Stores = 5
 	onStage(t, s, func(st *stage) {
@@ -239,6 +236,10 @@ func TestBugAClientStaysOutThoughTheLateStorageNodesAgree(t *testing.T) {
 		})
 		time.Sleep(10 * time.Second)
 		boot()
+		if _, err := get(st.within(serviceLimit), client, "a"); err != nil {
+			testkit.KnownBug(t, 172)("the client stays out: %v", err)
+			return
+		}
 		st.requireNote(client, "acknowledged")
 	})
 }

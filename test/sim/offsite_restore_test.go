@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/cluster/offsite"
 	"github.com/terntables/tern/test/sim/world"
@@ -227,16 +228,17 @@ func TestARestoreGoesOnOnceItsLostLogIsPutBack(t *testing.T) {
 }
 
 func TestBugALostOffsiteLogCannotBeGivenUp(t *testing.T) {
-	if testkit.KnownBug(t, 198) {
-		return
-	}
 	simulateSites(t, calm(), onRequest, func(s *sites) {
 		site, _, _ := s.foundWithoutLogs()
-		site.eventually(serviceLimit, func(ctx context.Context) error {
+		ctx := site.within(serviceLimit)
+		err := backoff.Until(ctx, func() error {
 			for _, server := range site.servers {
 				_ = site.admin.AcceptLoss(ctx, server.Name) // Not each has such tablets.
 			}
 			return site.awaitRestore()
 		})
+		if err != nil {
+			testkit.KnownBug(t, 198)("the restore does not end: %v", err)
+		}
 	})
 }

@@ -282,12 +282,12 @@ func TestNoCellReturnsAfterAnAcceptedLossWithARecentCopy(t *testing.T) {
 
 // B171. The clocks are right, the servers and storage nodes stay up, and the masters are off for far less than clock.MaxSilence.
 func TestCellsExpireOnTimeAfterTheMastersAreRecovered(t *testing.T) {
-	expireAfterARecovery(t, calm(), (*versions).ExpireLeases)
+	expireAfterARecovery(t, t.Errorf, calm(), (*versions).ExpireLeases)
 }
 
 // B171. The records still have the old servers' leases, and every node is starting again when the leader first reads the clocks.
 func TestCellsExpireOnTimeThoughOldLeasesOutlastARecovery(t *testing.T) {
-	expireAfterARecovery(t, calm(), func(v *versions) {
+	expireAfterARecovery(t, t.Errorf, calm(), func(v *versions) {
 		var first atomic.Pointer[time.Time]
 		(&stage{trial: v.trial}).always(world.Lose, func(s world.Step) bool {
 			if s.What != "clock.read" || !slices.Contains(hostsOf(v.masters...), s.Host) {
@@ -301,19 +301,13 @@ func TestCellsExpireOnTimeThoughOldLeasesOutlastARecovery(t *testing.T) {
 
 // B176. The record of the time names only 16 machines.
 func TestBugCellsExpireLateAfterTheMastersOfALargeClusterAreRecovered(t *testing.T) {
-	if testkit.KnownBug(t, 176) {
-		return
-	}
 	s := calm()
 	s.Servers = 17
-	expireAfterARecovery(t, s, (*versions).ExpireLeases)
+	expireAfterARecovery(t, testkit.KnownBug(t, 176), s, (*versions).ExpireLeases)
 }
 
 // B176. The storage nodes have restarted, and so cannot say that the server wrote nothing unheard.
 func TestBugTheLastCellsBeforeAPowerCutAreLaterThanItsLength(t *testing.T) {
-	if testkit.KnownBug(t, 176) {
-		return
-	}
 	onClocks(t, calm(), func(v *versions) {
 		const outage = 8 * time.Second
 		table := v.createAging(tern.Rule{MaxAge: time.Minute})
@@ -324,11 +318,11 @@ func TestBugTheLastCellsBeforeAPowerCutAreLaterThanItsLength(t *testing.T) {
 		restore()
 		defer v.stores[0].powerOff(nil)()
 		time.Sleep(time.Until(written.Add(time.Minute + outage + 3*time.Second)))
-		v.requireValues(table, "a")
+		v.requireExpired(table, "a", testkit.KnownBug(t, 176))
 	})
 }
 
-func expireAfterARecovery(t *testing.T, s setting, before func(*versions)) {
+func expireAfterARecovery(t *testing.T, late testkit.Errorf, s setting, before func(*versions)) {
 	onClocks(t, s, func(v *versions) {
 		table := v.createAging(tern.Rule{MaxAge: time.Minute})
 		v.putAmongLastingCells(table, "a")
@@ -350,10 +344,10 @@ func expireAfterARecovery(t *testing.T, s setting, before func(*versions)) {
 		all(restore...)()
 		v.awaitWrite()
 		time.Sleep(time.Until(written.Add(64 * time.Second)))
-		v.requireValues(table, "b")
+		v.requireExpired(table, "b", late)
 		v.requireValues(table, "c", "v")
 		time.Sleep(4 * time.Second)
-		v.requireValues(table, "c")
+		v.requireExpired(table, "c", late)
 	})
 }
 
@@ -394,4 +388,11 @@ func TestCellsThatExpiredSinceTheRecordsWereCopiedReturnUntilTheLagIsEnded(t *te
 		time.Sleep(time.Second)
 		v.requireValues(table, "a")
 	})
+}
+
+func (v *versions) requireExpired(table *tern.Table, key string, late testkit.Errorf) {
+	row, err := table.Get(v.within(serviceLimit), []byte(key))
+	if v.must(err); len(row.Cells) > 0 {
+		late("row %s has %d cells that are overdue", key, len(row.Cells))
+	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -54,9 +55,6 @@ func TestAServerThatFailsWhileTheMastersAreFrozenIsRecovered(t *testing.T) {
 // B82. All lose power, and one storage node stays off. No log is read until that has been waited for, though only its
 // end is in doubt. Here each tablet group's replay is made to take 20 s, as that of a very large log does.
 func TestBugALongReplayBeginsOnlyAfterTheWaitForAStorageNode(t *testing.T) {
-	if testkit.KnownBug(t, 82) {
-		return
-	}
 	onStage(t, calm(), func(st *stage) {
 		st.put("a", "before")
 		luck := rand.New(rand.NewPCG(st.seed, 0))
@@ -69,7 +67,9 @@ func TestBugALongReplayBeginsOnlyAfterTheWaitForAStorageNode(t *testing.T) {
 		restore := st.blackout(luck)
 		defer st.stores[0].powerOff(luck)()
 		restore()
-		if got, err := get(st.within(serviceLimit), st.admin, "a"); err != nil || got != "before" {
+		if got, err := get(st.within(serviceLimit), st.admin, "a"); errors.Is(err, context.DeadlineExceeded) {
+			testkit.KnownBug(t, 82)("a minute later the row is not served: %v", err)
+		} else if err != nil || got != "before" {
 			st.t.Errorf("a minute later the row is %q: %v", got, err)
 		}
 	})

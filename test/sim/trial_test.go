@@ -309,10 +309,7 @@ func TestBugTheRaceDetectorLeavesOutMostScenarios(t *testing.T) {
 
 // What is left of B105 in this package. It shows only with -race or -short.
 func TestBugTheRaceDetectorRunsFewerTrials(t *testing.T) {
-	if testkit.KnownBug(t, 105) {
-		return
-	}
 	if budget() < runsPerCore {
-		t.Errorf("the budget is %d trials, and a plain run has %d for each core", budget(), runsPerCore)
+		testkit.KnownBug(t, 105)("the budget is %d trials, and a plain run has %d for each core", budget(), runsPerCore)
 	}
 }

@@ -9,31 +9,31 @@ import (
 
 // TestPretendedBug does what TERN_PRETEND says, for the test below.
 func TestPretendedBug(t *testing.T) {
-	outcome := os.Getenv("TERN_PRETEND")
-	if outcome == "" || KnownBug(t, 0) {
-		return
-	}
-	switch outcome {
-	case "error":
-		t.Error("the wrong answer")
-	case "panic":
-		panic("the crash")
+	for _, step := range strings.Fields(os.Getenv("TERN_PRETEND")) {
+		switch step {
+		case "stall":
+			KnownBug(t, 0)("the stall")
+		case "loss":
+			t.Error("the loss")
+		case "panic":
+			panic("the crash")
+		}
 	}
 }
 
 func TestAKnownBugRunsAndFailsOnlyOnRequest(t *testing.T) {
 	for _, c := range []struct {
-		outcome, mode, says string
-		passes              bool
+		steps, mode, says string
+		passes            bool
 	}{
-		{"error", "", "> bugs_test.go", true},
-		{"panic", "", "B0 failed as expected", true},
-		{"pass", "", "B0 is open, but did not show", true},
-		{"error", "fail", "the wrong answer", false},
-		{"pass", "fail", "PASS", true},
+		{"stall", "", "B0 failed as expected: the stall", true},
+		{"stall loss", "", "the loss", false},
+		{"stall panic", "", "the crash", false},
+		{"stall", "fail", "the stall", false},
+		{"", "fail", "PASS", true},
 	} {
 		cmd := exec.Command(os.Args[0], "-test.v", "-test.run=^TestPretendedBug$")
-		cmd.Env = append(os.Environ(), "TERN_PRETEND="+c.outcome, "TERN_KNOWN_BUGS="+c.mode)
+		cmd.Env = append(os.Environ(), "TERN_PRETEND="+c.steps, "TERN_KNOWN_BUGS="+c.mode)
 		output, err := cmd.CombinedOutput()
 		if (err == nil) != c.passes || !strings.Contains(string(output), c.says) {
 			t.Errorf("%+v: %v\n%s", c, err, output)

@@ -372,9 +372,6 @@ func dropsGivenUpUnheard(t *testing.T, heldAt map[string]string) {
 // B125. Each distant caller keeps its place for a round trip, and a near one waits for them all.
 func TestBugDistantCallersOfAGatewayHoldUpANearWriterOfTheirRow(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, 125) {
-		return
-	}
 	u := serveCluster(t)
 	u.create(t, "t")
 	put := &pb.MutateRowRequest{TableName: fullName("t"), RowKey: []byte("busy"), Mutations: []*pb.Mutation{rawSet("f", 1000)}}
@@ -395,7 +392,7 @@ func TestBugDistantCallersOfAGatewayHoldUpANearWriterOfTheirRow(t *testing.T) {
 	for busy.Err() == nil {
 		began := time.Now()
 		if _, err := u.rawData.MutateRow(t.Context(), put); err != nil || time.Since(began) > time.Second {
-			t.Errorf("a near write took %v (%v)", time.Since(began), err)
+			testkit.KnownBug(t, 125)("a near write took %v (%v)", time.Since(began), err)
 			stop()
 		}
 	}

@@ -78,15 +78,13 @@ func TestOneLongPauseDoesNotLengthenTheWaitForUnusedTickets(t *testing.T) {
 
 // What the growing wait costs (B83).
 func TestBugASlowClientHoldsUpOtherDrops(t *testing.T) {
-	if testkit.KnownBug(t, 83) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		var c contest
 		for range 10 {
 			c.attempt(time.Minute)
 			if held := c.holdUp(t, "t"); held > firstTurn+time.Second {
-				t.Fatalf("a drop waited %v", held)
+				testkit.KnownBug(t, 83)("a drop waited %v", held)
+				return
 			}
 		}
 	})

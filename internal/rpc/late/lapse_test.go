@@ -56,27 +56,29 @@ func TestALongAttemptLapsesBeforeItsCallReturns(t *testing.T) {
 
 // B123. The request takes longer than its lapse, as over a thin link, and so may its confirmations.
 func TestARequestThatComesLateWaitsToBeConfirmed(t *testing.T) {
-	admitLate(t, 8*time.Second, 0, prompt)
-	admitLate(t, 12*time.Second, 0, prompt, 3*time.Second) // Two slow confirmations have shown what the link is like.
+	admitLate(t, t.Errorf, 8*time.Second, 0, prompt)
+	admitLate(t, t.Errorf, 12*time.Second, 0, prompt, 3*time.Second) // Two slow confirmations have shown what the link is like.
 }
 
 // B123. The first confirmation that allows for the slow link is still on its way, and comes after the request has stopped waiting.
 func TestBugALateRequestIsRefusedOverALinkThatHasJustSlowed(t *testing.T) {
-	if testkit.KnownBug(t, 123) {
-		return
-	}
-	admitLate(t, 8*time.Second, 3*time.Second)
+	admitLate(t, testkit.KnownBug(t, 123), 8*time.Second, 3*time.Second)
 }
 
 // admitLate has a request come after some time, once for each delay of its confirmations.
-func admitLate(t *testing.T, comes time.Duration, delays ...time.Duration) {
+func admitLate(t *testing.T, refused testkit.Errorf, comes time.Duration, delays ...time.Duration) {
 	for _, delay := range delays {
 		synctest.Test(t, func(t *testing.T) {
 			g := newGuard()
 			a, end := longAttempt(t, new(Sender), g, func() time.Duration { return delay })
 			time.Sleep(comes)
 			received, err := g.Receive(t.Context(), &a.Validity)
-			testkit.Check(t, err)
+			if err != nil {
+				refused("with confirmations that take %v: %v", delay, err)
+				end()
+				time.Sleep(delay)
+				return
+			}
 			for range 40 {
 				time.Sleep(100 * time.Millisecond)
 				testkit.Check(t, g.Check(&a.Validity, 0))

@@ -226,9 +226,6 @@ func TestOneOfFiveRejoinsIfAnotherIsBehind(t *testing.T) { // Not parallel: a pr
 // With that write's place in the log it could vote safely at once, and give the one that is left a quorum.
 func TestBugAMemberThatMustCatchUpHasNoVoteMeanwhile(t *testing.T) {
 	testkit.Slow(t) // Not parallel: a process has only one raftStatus.
-	if testkit.KnownBug(t, 68) {
-		return
-	}
 	c := newTrio(t)
 	c.write(0, 1)
 	c.stop(0)
@@ -237,9 +234,11 @@ func TestBugAMemberThatMustCatchUpHasNoVoteMeanwhile(t *testing.T) {
 	ctx, cancel := context.WithTimeout(c.ctx, 15*time.Second)
 	defer cancel()
 	returned, err := StartMember(ctx, c.configs[0])
-	if err != nil {
-		t.Fatalf("two members of three run, and have no quorum: %v", err)
+	if errors.Is(err, context.DeadlineExceeded) {
+		testkit.KnownBug(t, 68)("two members of three run, and have no quorum: %v", err)
+		return
 	}
+	must(t, err)
 	c.members[0] = returned
 	c.write(0, 1)
 }
