@@ -684,3 +684,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2324](2324-b324-an-expected-failure-excused-anything.md) B324: an expected failure excused any failure
 - [2328](2328-b328-gateways-went-by-their-own-clocks.md) B328: a gateway went by its machine's clock
 - [2329](2329-b329-broken-csv-ended-in-a-false-value.md) B329: an answer in CSV that broke off ended in a false value
+- [2332](2332-b332-a-founding-denied-its-tables.md) B332: a founding from an off-site copy denied its tables

@@ -103,6 +103,12 @@ var changesRecords = []string{
 	string(wire.StartOffsite), string(wire.StopOffsite), string(wire.RestoreFromPoint),
 }
 
+// awaitsFounding has the calls that would be answered wrongly, or undone, while a cluster has yet to get the records of an off-site point.
+var awaitsFounding = []string{
+	string(wire.CreateTable), string(wire.DropTable), string(wire.ListTables), string(wire.ListTokens), string(wire.RevokeToken),
+	string(wire.GetSettings), string(wire.SetSettings),
+}
+
 // handle has a part of the leader answer a method, while the master leads. The call
 // ends with the term, when its caller hangs up, or as lead.Patiently says.
 func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.Method[Request, Reply],
@@ -120,7 +126,7 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 				return nil, err
 			}
 		}
-		if string(method) == string(wire.CreateTable) || string(method) == string(wire.DropTable) {
+		if slices.Contains(awaitsFounding, string(method)) {
 			if err := l.offsite.AwaitFoundingTables(ctx); err != nil {
 				return nil, err
 			}
@@ -158,7 +164,12 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 }
 
 func (l *leader) check(ctx context.Context, _ *rpc.None) (*wire.CheckReply, error) {
-	return checker.Run(ctx, l.serverMgr, l.assigner, l.replicationMgr, l.time)
+	restoring := l.offsite.AwaitFoundingTables(ctx) != nil
+	reply, err := checker.Run(ctx, l.serverMgr, l.assigner, l.replicationMgr, l.time)
+	if err == nil && restoring {
+		reply.Problems = append(reply.Problems, "a restore from an off-site copy may have yet to make its tables: tern offsite status says more")
+	}
+	return reply, err
 }
 
 func (l *leader) forgetStore(ctx context.Context, request *wire.NodeName) (*rpc.None, error) {

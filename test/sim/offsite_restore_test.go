@@ -242,3 +242,32 @@ func TestBugALostOffsiteLogCannotBeGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestBugAFoundingDeniesNoTableAndUndoesNoSetting(t *testing.T) {
+	t.Parallel()
+	simulateSites(t, calm(), onRequest, func(s *sites) {
+		s.syncCopy()
+		s.destroy()
+		time.AfterFunc(15*time.Second, s.bucket.Fail(failing(world.BucketHangs)))
+		site := s.found(s.bucket, offsite.Choice{URL: s.url}, 0)
+		ctx, settings := site.within(repairLimit), calm().tablets
+		var early sync.WaitGroup
+		early.Go(func() {
+			if tables, err := site.admin.ListTables(ctx); len(tables) == 0 {
+				t.Errorf("there are no tables: %v", err)
+			}
+		})
+		early.Go(func() {
+			if _, err := site.admin.DescribeTable(ctx, recordedTable); err != nil {
+				t.Error(err)
+			}
+		})
+		settings.MergeAfter = 77 * time.Minute
+		err := site.admin.SetSettings(ctx, &settings)
+		early.Wait()
+		site.must(errors.Join(err, site.awaitRestore()))
+		if found, err := site.admin.Settings(ctx); err != nil || found.MergeAfter != settings.MergeAfter {
+			t.Errorf("the settings are %v: %v", found, err)
+		}
+	})
+}

@@ -65,7 +65,7 @@ func (m *Manager) AwaitFoundingTables(ctx context.Context) error {
 	case <-ctx.Done():
 	case <-time.After(timeout):
 	}
-	return errs.New(errs.Busy, "this waits until any restore from an off-site copy has made its tables: tern offsite status says more")
+	return registry.ErrRestoring
 }
 
 func (m *Manager) restoreCluster(ctx context.Context, source registry.Source) error {

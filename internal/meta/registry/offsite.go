@@ -87,6 +87,9 @@ type Origin struct {
 	Serving    bool           `json:",omitzero"`
 }
 
+// ErrRestoring says that the cluster was founded from a point, and that its records are not yet that point's.
+var ErrRestoring error = errs.New(errs.Busy, "this waits until any restore from an off-site copy has made its tables: tern offsite status says more")
+
 // Restoring is the part of a Founding by which the cluster gets the tables of a point.
 type Restoring struct {
 	Source Source

@@ -73,17 +73,33 @@ func (r *Registry) ReadyTable(ctx context.Context, name string) (Table, error) {
 	return table, err
 }
 
-// ReadyOrDropping returns a table that servers may be serving.
+// ReadyOrDropping returns a table that servers may be serving. It fails with ErrRestoring if a founding may yet make it.
 func (r *Registry) ReadyOrDropping(ctx context.Context, name string) (Table, error) {
 	if err := schema.CheckTableName(name); err != nil {
 		return Table{}, err
 	}
-	table, err := r.Table(ctx, name)
-	switch {
-	case err == nil && table.Stage != Ready && table.Stage != Dropping:
-		err = NoTable(name)
-	case errs.Is(err, errs.Unknown):
+	table, err := r.served(ctx, name)
+	if errs.Is(err, errs.NotFound) {
+		switch founding, look := r.Source(ctx, ids.FirstOffsite); {
+		case errs.Is(look, errs.NotFound):
+		case look != nil:
+			err = look
+		case !founding.Origin.Imported:
+			err = ErrRestoring
+		default: // The restore may have made it just now.
+			table, err = r.served(ctx, name)
+		}
+	}
+	if errs.Is(err, errs.Unknown) {
 		err = errs.New(errs.NotServing, "the masters cannot be asked about table %q: %w", name, err)
+	}
+	return table, err
+}
+
+func (r *Registry) served(ctx context.Context, name string) (Table, error) {
+	table, err := r.Table(ctx, name)
+	if err == nil && table.Stage != Ready && table.Stage != Dropping {
+		err = NoTable(name)
 	}
 	return table, err
 }
