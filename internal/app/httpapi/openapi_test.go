@@ -44,7 +44,7 @@ func TestTheOpenAPIFileHasEveryRouteAndParameter(t *testing.T) {
 		t.Fatal(err)
 	}
 	served := routes{}
-	Mount(t.Context(), served, func(*http.Request) (*client.Client, error) { return new(client.Client), nil }, nil, metrics.NewCalls(prometheus.NewRegistry(), "test"))
+	Mount(t.Context(), served, func(*http.Request) (*client.Client, error) { return new(client.Client), nil }, fixedClock{}, metrics.NewCalls(prometheus.NewRegistry(), "test"))
 	for at, item := range file.Paths {
 		for method, op := range map[string]*operation{http.MethodGet: item.Get, http.MethodPost: item.Post} {
 			handler := served[method+" "+at]
