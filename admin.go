@@ -112,10 +112,10 @@ func (c *Client) TableID(ctx context.Context, table string) (uint64, error) {
 	return uint64(t.ID), nil
 }
 
-// DropMark is a comparable value that encodes as JSON.
+// DropMark encodes as JSON. Its method Spares compares it with an earlier one.
 type DropMark = client.DropMark
 
-// DropMark returns a value that changes with every [Client.DropRows] in a table, and whenever a family is made.
+// DropMark returns a value that changes with every [Client.DropRows] and [Client.AlterTable] of a table.
 // So a job that is resumed can tell whether what it wrote may have been dropped since.
 func (c *Client) DropMark(ctx context.Context, table string) (DropMark, error) {
 	mark, err := c.inner.DropMark(ctx, table)

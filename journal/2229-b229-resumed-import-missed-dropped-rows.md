@@ -10,7 +10,7 @@ The progress file had the table's ID, and nothing that a drop changes.
 
 ## Fix
 
-The progress file has a `DropMark` from before the first write: the highest ticket of a drop in the table's catalog rows, and the version at which its newest family was made. Both were already stored.
+The progress file has a `DropMark` from before the first write: the highest ticket of a drop in the table's catalog rows, and the version at which its newest family was made. Both were already stored. Two alterations count as a drop too, since they may have tightened a rule and loosened it again.
 If the mark has changed, the import writes every line again with the same timestamps, which changes no cell that is still there. A stream that is stamped as it is read cannot do that, and is refused.
 
 To refuse every such import was simpler. But dropping old rows is the cure for full disks, and a fresh start would give cells without timestamps a second version.
@@ -21,4 +21,4 @@ To refuse every such import was simpler. But dropping old rows is the cure for f
 
 ## Cost
 
-An import with a progress file asks the leading master once, by the new call `last-drop`. A drop of unrelated rows also makes it write again. Deletes of single rows, and a rule that was tightened and loosened again, do not change the mark.
+An import with a progress file asks the leading master once, by the new call `last-drop`. A drop of unrelated rows also makes it write again. Deletes of single rows do not change the mark.

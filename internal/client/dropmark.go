@@ -8,11 +8,18 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// DropMark changes whenever rows are dropped from a table, or one of its families is made anew. A job that is
+// DropMark is how far a table has come in the changes that can take cells from it. A job that is
 // resumed compares it with the one from before its first write. Deletes of single rows do not change it.
 type DropMark struct {
-	Ticket ids.Ticket `json:"ticket,omitzero"` // The highest of any drop of rows.
-	Born   uint64     `json:"born,omitzero"`   // Of the newest family that the table was not made with.
+	Ticket  ids.Ticket `json:"ticket,omitzero"`  // The highest of any drop of rows.
+	Born    uint64     `json:"born,omitzero"`    // Of the newest family that the table was not made with.
+	Version uint64     `json:"version,omitzero"` // Of the table. Zero if it is not known.
+}
+
+// Spares reports whether no cell can have been dropped since an earlier mark. Two alterations may
+// have tightened a rule and loosened it again. One is in force still, and so would expire the same cells again.
+func (m DropMark) Spares(earlier DropMark) bool {
+	return m.Ticket == earlier.Ticket && m.Born == earlier.Born && (earlier.Version == 0 || m.Version <= earlier.Version+1)
 }
 
 // DropMark returns a table's present one.
@@ -21,6 +28,7 @@ func (c *Client) DropMark(ctx context.Context, name string) (mark DropMark, _ er
 	if err != nil {
 		return mark, err
 	}
+	mark.Version = table.Version
 	for _, f := range table.Families {
 		if f.Born > 1 {
 			mark.Born = max(mark.Born, f.Born)

@@ -194,11 +194,11 @@ func (im *Import) surviving(ctx context.Context, earlier checkpoint) (checkpoint
 	if err != nil {
 		return earlier, err
 	}
-	if drops == earlier.Drops || earlier.Bytes == 0 {
+	if drops.Spares(earlier.Drops) || earlier.Bytes == 0 {
 		earlier.Drops = drops
 		return earlier, nil
 	}
-	why := fmt.Sprintf("table %s has had rows dropped, or a family made, since the earlier run began", im.Table)
+	why := fmt.Sprintf("table %s has had rows dropped, or has been altered, since the earlier run began", im.Table)
 	if im.stampsAsItReads() { // The lines that are left would get second versions.
 		return earlier, fmt.Errorf("%s: %s; to start afresh, delete that file", im.ProgressFile, why)
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
@@ -78,6 +79,13 @@ func TestBugAResumedImportWritesAgainWhatWasDropped(t *testing.T) {
 	for name, drop := range map[string]func(table string) error{
 		"all":    func(table string) error { return r.client.DropRows(t.Context(), table, tern.All()) },
 		"prefix": func(table string) error { return r.client.DropRows(t.Context(), table, tern.Prefix([]byte("n"))) },
+		"rule": func(table string) error {
+			testkit.Check(t, r.client.AlterTable(t.Context(), table, tern.SetRule("f", tern.Rule{MaxAge: time.Millisecond})))
+			for len(r.cells(table)) > 0 {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return r.client.AlterTable(t.Context(), table, tern.SetRule("f", tern.Rule{}))
+		},
 		"family": func(table string) error {
 			return r.client.AlterTable(t.Context(), table, tern.DropFamily("f"), tern.AddFamily("f", tern.Rule{}))
 		},
