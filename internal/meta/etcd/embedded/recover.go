@@ -5,9 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -22,9 +22,14 @@ import (
 // Recover makes a stopped member the only one of its cluster, and lets change edit its data. It
 // opens no port. It returns the name of a copy of the data as it was, which it never removes.
 // If the member has no data and mayBeEmpty is set, it begins with none, and there is no copy.
+//
+// It works on a draft. A kill leaves the data as it was, or else a whole draft that FinishRecovery puts in its place.
 func Recover(ctx context.Context, name, dir string, mayBeEmpty bool, change func(kv.Store) error) (backup string, _ error) {
 	const unused = "127.0.0.1:1" // The member takes its real address at its next start.
 	c := MemberConfig{Name: name, Dir: dir, AdvertiseClient: unused, Peers: map[string]string{name: unused}, Log: slog.New(slog.DiscardHandler)}
+	if _, err := FinishRecovery(dir); err != nil {
+		return "", err
+	}
 	if c.hasAside() && !c.storedAsVoter() { // It was stopped while it caught up from the others.
 		if err := errors.Join(offline.Discard(dir), offline.Rename(c.asideDir(), dir)); err != nil {
 			return "", err
@@ -34,18 +39,46 @@ func Recover(ctx context.Context, name, dir string, mayBeEmpty bool, change func
 		return "", fmt.Errorf("%s has no data of etcd: name the folder of a master that has run. "+
 			"If none is left, --accept-loss and --cluster-id take the storage nodes' copy", dir)
 	}
-	backup = dir + ".before-recovery-" + time.Now().UTC().Format("20060102T150405.000")
-	if !c.HadData() {
-		return beginAlone(ctx, c, backup, change)
+	draft := c
+	draft.Dir += draftSuffix
+	prepare := beginAlone
+	if c.HadData() {
+		prepare = c.forceAlone
 	}
-	if err := offline.CopyFolder(dir, backup); err != nil {
+	if err := prepare(ctx, draft, change); err != nil {
+		return "", errors.Join(err, os.RemoveAll(draft.Dir))
+	}
+	if err := offline.Rename(draft.Dir, dir+recoveredSuffix); err != nil {
 		return "", err
 	}
-	if err := forceAlone(ctx, c, change); err != nil {
-		// Without the change, a lone member would pass for one that never had peers.
-		return "", errors.Join(err, offline.Discard(dir), offline.Rename(backup, dir))
+	return FinishRecovery(dir)
+}
+
+// These follow the name of a member's folder, for the data that Recover is making, and for that which it has made.
+const (
+	draftSuffix     = ".recovering"
+	recoveredSuffix = ".recovered"
+)
+
+// FinishRecovery completes or undoes a Recover that was cut short. Call it before anything else looks at a member's folder.
+// It returns where it has moved the earlier data, or what was left of it, such as a database without a log.
+func FinishRecovery(dir string) (backup string, _ error) {
+	if err := os.RemoveAll(dir + draftSuffix); err != nil {
+		return "", fmt.Errorf("'tern recover-master' was cut short: run it again, or remove its draft: %w", err)
 	}
-	return backup, nil
+	if !offline.Exists(dir + recoveredSuffix) {
+		return "", nil
+	}
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		backup = dir + ".before-recovery-" + time.Now().UTC().Format("20060102T150405.000")
+		if err := offline.Rename(dir, backup); err != nil {
+			return "", err
+		}
+	}
+	if err := os.Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	return backup, offline.Rename(dir+recoveredSuffix, dir)
 }
 
 // storedAsVoter reports whether the member's data is that of one that has caught up.
@@ -58,44 +91,31 @@ func (c MemberConfig) storedAsVoter() bool {
 	return slices.ContainsFunc(members, func(m peer) bool { return m.ID == id && !m.IsLearner })
 }
 
-// beginAlone gives a member new data, all at once. What is left of its old data, such as a database without a log, goes to backup.
-func beginAlone(ctx context.Context, c MemberConfig, backup string, change func(kv.Store) error) (kept string, _ error) {
-	dir := c.Dir
-	c.Dir += ".partial"
-	if err := os.RemoveAll(c.Dir); err != nil {
-		return "", err
-	}
-	cfg := c.embedded()
+// beginAlone gives a draft new data.
+func beginAlone(ctx context.Context, draft MemberConfig, change func(kv.Store) error) error {
+	cfg := draft.embedded()
 	cfg.InitialClusterToken = rand.Text()
-	if err := runAlone(ctx, c, cfg, change); err != nil {
-		return "", errors.Join(err, os.RemoveAll(c.Dir))
-	}
-	if offline.Exists(filepath.Join(dir, "member")) {
-		kept = backup
-		if err := offline.Rename(dir, backup); err != nil {
-			return "", err
-		}
-	}
-	if err := offline.Discard(dir); err != nil {
-		return "", err
-	}
-	return kept, offline.Rename(c.Dir, dir)
+	return runAlone(ctx, draft, cfg, change)
 }
 
-func forceAlone(ctx context.Context, c MemberConfig, change func(kv.Store) error) error {
-	if err := c.restoreCheckpoint(); err != nil { // What came after the checkpoint was never confirmed.
+// forceAlone gives a draft the member's data, without the other members.
+func (c MemberConfig) forceAlone(ctx context.Context, draft MemberConfig, change func(kv.Store) error) error {
+	if err := offline.CopyFolder(c.Dir, draft.Dir); err != nil {
 		return err
 	}
-	if err := offline.Inspect(c.Dir); err != nil {
+	if err := draft.restoreCheckpoint(); err != nil { // What came after the checkpoint was never confirmed.
+		return err
+	}
+	if err := offline.Inspect(draft.Dir); err != nil {
 		return fmt.Errorf("etcd's data in %s is damaged (%w): use another master's folder. "+
 			"If none is left, move that data away, and --accept-loss takes the storage nodes' copy", c.Dir, err)
 	}
-	if err := offline.CommitWholeLog(datadir.ToWALDir(c.Dir)); err != nil {
+	if err := offline.CommitWholeLog(datadir.ToWALDir(draft.Dir)); err != nil {
 		return err
 	}
-	cfg := c.embedded()
+	cfg := draft.embedded()
 	cfg.ForceNewCluster = true
-	return runAlone(ctx, c, cfg, change)
+	return runAlone(ctx, draft, cfg, change)
 }
 
 func runAlone(ctx context.Context, c MemberConfig, cfg *embed.Config, change func(kv.Store) error) error {

@@ -2,7 +2,9 @@ package embedded
 
 import (
 	"context"
+	"crypto/sha256"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -45,5 +47,42 @@ func TestRecoveryKeepsEntriesNotMarkedAsCommitted(t *testing.T) {
 	must(t, err)
 	if found.Revision != written {
 		t.Errorf("the key has revision %d, and was written at %d", found.Revision, written)
+	}
+}
+
+// B217. A kill may come during the change, or between the two renames that end a recovery.
+func TestBugAKilledRecoveryIsHalfDone(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := loneConfig(t)
+	m, err := StartMember(ctx, config)
+	must(t, err)
+	m.Close()
+	digest := func(dir string) [sha256.Size]byte {
+		logs, err := filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal"))
+		must(t, err)
+		log, err := os.ReadFile(logs[0])
+		must(t, err)
+		return sha256.Sum256(log)
+	}
+	before := digest(config.Dir)
+	backup, err := Recover(ctx, config.Name, config.Dir, false, func(kv.Store) error {
+		if digest(config.Dir) != before {
+			t.Error("the member's log has changed before the recovery is recorded")
+		}
+		return nil
+	})
+	must(t, err)
+	after := digest(config.Dir)
+	if digest(backup) != before || after == before {
+		t.Error("the recovered data has not taken the place of the earlier")
+	}
+
+	must(t, os.Rename(config.Dir, config.Dir+recoveredSuffix))
+	_, err = FinishRecovery(config.Dir)
+	must(t, err)
+	if digest(config.Dir) != after {
+		t.Error("a recovery that was cut short has not been finished")
 	}
 }
