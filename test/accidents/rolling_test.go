@@ -105,10 +105,31 @@ func TestVersion3RollsToThisProgramUnderLoad(t *testing.T) {
 	c.mustSurvive()
 }
 
-// Each program leads servers of both, and tablets move both ways between them.
 func TestVersion4RollsToThisProgramWhileCellsExpire(t *testing.T) {
+	rollWhileCellsExpire(t, testkit.Version4Commit)
+}
+
+func TestVersion5RollsToThisProgramWhileCellsExpire(t *testing.T) {
+	rollWhileCellsExpire(t, testkit.Version5Commit)
+}
+
+// Sorted files, backups and unsealed logs. The masters' records come from the copies that version 5 saved.
+func TestDataThatACrashOfVersion5LeftOpens(t *testing.T) {
 	t.Parallel()
-	earlier, current := testkit.EarlierProgram(t, testkit.Version4Commit), currentBinary(t)
+	c := newCluster(t, setup{binary: testkit.EarlierProgram(t, testkit.Version5Commit)})
+	c.snapshot("master1")
+	c.fillAcrossRestart()
+	c.powerCut()
+	c.rollBack("master1")
+	c.binary = currentBinary(t)
+	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
+	c.mustSurvive()
+}
+
+// Each program leads servers of both, and tablets move both ways between them.
+func rollWhileCellsExpire(t *testing.T, commit string) {
+	t.Parallel()
+	earlier, current := testkit.EarlierProgram(t, commit), currentBinary(t)
 	c := newCluster(t, setup{masters: 1, servers: 2, binary: earlier})
 	c.fill("t")
 	load, relayed, expiry := c.startLoad("busy"), c.startRelayedLoad("wide"), c.watchExpiry()

@@ -22,6 +22,7 @@ var EarlierCommits = []string{"54a231f", "7b6468c", "82e4e8d6"}
 const (
 	Version3Commit = "7329fbd1"
 	Version4Commit = "0b853633"
+	Version5Commit = "57eaad95"
 )
 
 // programDir holds what Program has built.
