@@ -310,6 +310,8 @@ type (
 	Collection = wire.Collection
 	// Settings govern splitting, balancing, merging and pushback: see docs/operating/tablets.md.
 	Settings = wire.Settings
+	// SettingsChange has a new value for each setting that is to change, and nil for the others.
+	SettingsChange = wire.SettingsChange
 	// MasterStatus is the Name and Addr of a master, and whether it is Up.
 	MasterStatus = wire.MasterStatus
 	// Drainage is the Tablets, or the Volumes, Files and Bytes, left on a node that is
@@ -331,9 +333,15 @@ func (c *Client) Check(ctx context.Context) (*CheckReport, error) {
 }
 
 // Drain has the cluster empty a server or a storage node, and give it nothing more.
-// It returns at once with what is left: call it again to follow the progress.
+// It returns at once with what is left: [Client.DrainProgress] follows it from there.
 func (c *Client) Drain(ctx context.Context, node string) (*Drainage, error) {
 	left, err := c.inner.Drain(ctx, &wire.DrainRequest{Name: node})
+	return left, classified(err)
+}
+
+// DrainProgress returns what is left on a node. It changes nothing, and fails if the drain has been cancelled.
+func (c *Client) DrainProgress(ctx context.Context, node string) (*Drainage, error) {
+	left, err := c.inner.Drain(ctx, &wire.DrainRequest{Name: node, Follow: true})
 	return left, classified(err)
 }
 
@@ -417,7 +425,13 @@ func (c *Client) Settings(ctx context.Context) (*Settings, error) {
 	return settings, classified(err)
 }
 
-// SetSettings replaces the cluster's settings. Servers follow within a second.
+// ChangeSettings changes those settings that are given, in one step, and returns all as they are afterwards. Servers follow within a second.
+func (c *Client) ChangeSettings(ctx context.Context, change SettingsChange) (*Settings, error) {
+	settings, err := c.inner.ChangeSettings(ctx, change)
+	return settings, classifiedWrite(err)
+}
+
+// SetSettings replaces all of the cluster's settings. To change only some, use [Client.ChangeSettings].
 func (c *Client) SetSettings(ctx context.Context, settings *Settings) error {
 	return classifiedWrite(c.inner.SetSettings(ctx, settings))
 }

@@ -10,6 +10,8 @@ import (
 type (
 	// OffsiteSettings govern an off-site copy. Begin with [DefaultOffsiteSettings].
 	OffsiteSettings = wire.OffsiteSettings
+	// OffsiteChange has a new value for each of those that is to change, and nil for the others.
+	OffsiteChange = wire.OffsiteChange
 	// OffsiteStatus describes a cluster's off-site copy, and the one that it was founded from.
 	OffsiteStatus = wire.OffsiteStatus
 	// OffsitePoint is a state of all tables that an off-site copy can restore.
@@ -25,6 +27,20 @@ func DefaultOffsiteSettings() OffsiteSettings { return wire.DefaultOffsiteSettin
 // copy, it resumes that with new settings. The copy protects nothing until its first point: see [Client.SyncOffsite].
 func (c *Client) StartOffsite(ctx context.Context, url string, settings OffsiteSettings) (*OffsiteStatus, error) {
 	status, err := c.inner.StartOffsite(ctx, &wire.StartOffsiteRequest{URL: url, Settings: settings})
+	return status, classifiedWrite(err)
+}
+
+// ChangeOffsite is StartOffsite that leaves the settings which are not given as they are, or for a first copy at their defaults.
+func (c *Client) ChangeOffsite(ctx context.Context, url string, change OffsiteChange) (*OffsiteStatus, error) {
+	now, err := c.OffsiteStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	settings := DefaultOffsiteSettings()
+	if now.URL != "" { // A leader that has yet to be upgraded goes by these.
+		settings = now.OffsiteSettings
+	}
+	status, err := c.inner.StartOffsite(ctx, &wire.StartOffsiteRequest{URL: url, Settings: settings.Changed(change), Change: &change})
 	return status, classifiedWrite(err)
 }
 

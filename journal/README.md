@@ -685,3 +685,12 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2328](2328-b328-gateways-went-by-their-own-clocks.md) B328: a gateway went by its machine's clock
 - [2329](2329-b329-broken-csv-ended-in-a-false-value.md) B329: an answer in CSV that broke off ended in a false value
 - [2332](2332-b332-a-founding-denied-its-tables.md) B332: a founding from an off-site copy denied its tables
+- [2202](2202-b202-pre-upgrade-folder.md) B202: A recovery from a folder of before an upgrade ignored the saved copies
+- [2203](2203-b203-acknowledged-with-no-saved-copy.md) B203: A table was acknowledged with no saved copy of the records
+- [2211](2211-b211-settings-undid-each-other.md) B211: Two commands at once undid each other
+- [2212](2212-b212-settings-had-no-stamp.md) B212: An acknowledged setting vanished in a recovery
+- [2214](2214-b214-former-savers-copy.md) B214: A recovery took a former saver's stale copy
+- [2217](2217-b217-killed-recover-master.md) B217: A killed recover-master was half done
+- [2236](2236-b236-refused-forget-store-acted.md) B236: A refused forget-store acted all the same
+- [2281](2281-b281-waiting-masters-refused-forget-disk.md) B281: Masters that waited over new disks refused forget-disk
+- [2312](2312-b312-two-drains.md) B312: Two drains at once were both accepted

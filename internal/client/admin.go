@@ -284,6 +284,19 @@ func (c *Client) Settings(ctx context.Context) (*wire.Settings, error) {
 	return toLeader(ctx, c, wire.GetSettings, &rpc.None{}, repeatable)
 }
 
+// ChangeSettings changes some, and returns all.
+func (c *Client) ChangeSettings(ctx context.Context, change wire.SettingsChange) (*wire.Settings, error) {
+	settings, err := toLeader(ctx, c, wire.ChangeSettings, &change, idempotent)
+	if !errs.Is(err, errs.Unimplemented) {
+		return settings, err
+	}
+	if settings, err = c.Settings(ctx); err != nil { // The leader has yet to be upgraded.
+		return nil, err
+	}
+	*settings = settings.Changed(change)
+	return settings, c.SetSettings(ctx, settings)
+}
+
 // SetSettings replaces them.
 func (c *Client) SetSettings(ctx context.Context, settings *wire.Settings) error {
 	return onlyError(toLeader(ctx, c, wire.SetSettings, settings, idempotent))

@@ -28,6 +28,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.GetSettings, self, (*leader).getSettings)
 	handle(m, calls, wire.ChangeInstances, self, (*leader).changeInstances)
 	handle(m, calls, wire.SetSettings, self, (*leader).setSettings)
+	handle(m, calls, wire.ChangeSettings, self, (*leader).changeSettings)
 	handle(m, calls, wire.Drain, self, (*leader).drain)
 	handle(m, calls, wire.RemoveMaster, self, (*leader).removeMaster)
 	handle(m, calls, wire.ForgetStore, self, (*leader).forgetStore)
@@ -96,17 +97,10 @@ var worksWithoutStores = []string{
 	string(monitor.GetOverview), string(monitor.GetHeat), string(monitor.GetEvents), string(monitor.GetTablets),
 }
 
-// changesRecords has the calls whose success must not be undone in silence by masters that start from older folders.
-var changesRecords = []string{
-	string(wire.CreateTable), string(wire.AlterTable), string(wire.DropTable), string(wire.CreateToken), string(wire.RevokeToken),
-	string(wire.CreateBackup), string(wire.ExpireBackup), string(wire.DeleteBackup), string(wire.RestoreTable),
-	string(wire.StartOffsite), string(wire.StopOffsite), string(wire.RestoreFromPoint),
-}
-
 // awaitsFounding has the calls that would be answered wrongly, or undone, while a cluster has yet to get the records of an off-site point.
 var awaitsFounding = []string{
 	string(wire.CreateTable), string(wire.DropTable), string(wire.ListTables), string(wire.ListTokens), string(wire.RevokeToken),
-	string(wire.GetSettings), string(wire.SetSettings),
+	string(wire.GetSettings), string(wire.SetSettings), string(wire.ChangeSettings),
 }
 
 // handle has a part of the leader answer a method, while the master leads. The call
@@ -149,15 +143,11 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 			if !slices.Contains(changesRecords, string(method)) {
 				return f(part(l), ctx, request)
 			}
-			ctx, receipts := l.AsLeader.WithReceipts(ctx)
-			defer receipts.Release()
-			reply, err := f(part(l), ctx, request)
-			if err == nil {
-				err = lead.Halfway(m.files.Anchor(ctx))
-			}
-			if err == nil {
-				err = lead.Halfway(receipts.Check(ctx))
-			}
+			var reply *Reply
+			err := l.durably(ctx, slices.Contains(worksWithoutStores, string(method)), func(ctx context.Context) (err error) {
+				reply, err = f(part(l), ctx, request)
+				return err
+			})
 			return reply, err
 		})
 	})

@@ -20,16 +20,13 @@ import (
 func (l *leader) drain(ctx context.Context, request *wire.DrainRequest) (*wire.Drainage, error) {
 	name, isStore := request.Name, l.Files.View().Node(request.Name) != nil
 	marked := l.serverMgr.Draining(name)
-	if !marked {
-		if err := l.canSpare(name, isStore); err != nil && (!request.Cancel || errs.Is(err, errs.NotFound)) {
+	switch {
+	case request.Follow && !marked:
+		return nil, errs.New(errs.Precondition, "%.128s is not being drained: if it was, the drain has been cancelled", name)
+	case !request.Follow:
+		if err := l.durably(ctx, true, func(ctx context.Context) error { return l.mark(ctx, name, isStore, !request.Cancel) }); err != nil {
 			return nil, err
 		}
-	}
-	if !marked || request.Cancel {
-		if err := l.AsLeader.SetDraining(ctx, name, !request.Cancel); err != nil {
-			return nil, lead.Halfway(err)
-		}
-		l.Log.Info("changed whether a node is drained", "event", "admin", "name", name, "drained", !request.Cancel, "why", "tern drain")
 	}
 	var left wire.Drainage
 	if isStore && !request.Cancel {
@@ -56,6 +53,33 @@ func (l *leader) drain(ctx context.Context, request *wire.DrainRequest) (*wire.D
 		}
 	}
 	return &left, nil
+}
+
+// mark sets whether a node is to be emptied. Calls take turns, and each waits until the next would see its mark.
+func (l *leader) mark(ctx context.Context, name string, isStore, draining bool) error {
+	select {
+	case l.drainTurn <- struct{}{}:
+		defer func() { <-l.drainTurn }()
+	case <-ctx.Done():
+		return errs.New(errs.Busy, "another drain is being recorded")
+	}
+	if marked := l.serverMgr.Draining(name); marked && draining {
+		return nil
+	} else if !marked {
+		if err := l.canSpare(name, isStore); err != nil && (draining || errs.Is(err, errs.NotFound)) {
+			return err
+		}
+	}
+	if err := l.AsLeader.SetDraining(ctx, name, draining); err != nil {
+		return lead.Halfway(err)
+	}
+	l.Log.Info("changed whether a node is drained", "event", "admin", "name", name, "drained", draining, "why", "tern drain")
+	return lead.Halfway(backoff.Until(ctx, func() error {
+		if l.serverMgr.Draining(name) != draining {
+			return errs.New(errs.Busy, "the leader has yet to hear of the change")
+		}
+		return nil
+	}))
 }
 
 func (l *leader) canSpare(name string, isStore bool) error {

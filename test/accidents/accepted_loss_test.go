@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -17,11 +16,9 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/etcd"
 	"github.com/terntables/tern/internal/meta/kv"
-	"github.com/terntables/tern/internal/meta/registry"
 )
 
 // acceptLossLagRecover destroys the only master's disk in a power cut, and recovers from its snapshot. The storage nodes get back
@@ -111,7 +108,7 @@ func TestBugAcceptLossJustAfterTheCatalogWasFlushed(t *testing.T) {
 	c.mustServe()
 }
 
-// The same, but no storage node has been able to save a copy since before that flush.
+// The same, but no storage node can save a copy. No change is then acknowledged, and the catalog's log stays.
 func TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
@@ -128,33 +125,15 @@ func acceptLossWithNoCopy(c *cluster) {
 		c.must("stopping the saves", c.within(timeout, func() error { return os.MkdirAll(filepath.Join(draft(store), "in the way"), 0o700) }))
 	}
 
-	records, err := etcd.Dial([]string{c.addr("master1", "--etcd-listen")}, nil)
-	c.must("dialling etcd", err)
-	defer records.Close()
-	var first []string // The keys of the catalog's segments.
-	c.must("listing the segments", c.within(timeout, func() error {
-		entries, _, err := records.List(c.ctx, "/tern/segments/")
-		for _, e := range entries {
-			var segment registry.Segment
-			if json.Unmarshal(e.Value, &segment) == nil && segment.Group == ids.CatalogGroup {
-				first = append(first, e.Key)
-			}
-		}
-		return err
-	}))
 	filling, stop := context.WithCancel(c.ctx)
 	defer stop()
 	logs := acceptLossLagFill(filling, c)
-	c.must("flushing the catalog", c.within(timeout, func() error {
-		entries, _, err := records.List(c.ctx, "/tern/segments/")
-		if err == nil && slices.ContainsFunc(entries, func(e kv.Entry) bool { return slices.Contains(first, e.Key) }) {
-			err = errors.New("its log has not been trimmed")
-		}
-		return err
-	}))
-	stop()
-	for end := time.Now().Add(5 * time.Second); len(missing(logs)) < len(logs) && time.Now().Before(end); {
-		c.wait(10 * time.Millisecond)
+	c.wait(10 * time.Second)
+	if c.tern("table", "create", "unsaved", "f", "--timeout", "5s") == nil {
+		c.t.Error("a table that no copy has was acknowledged")
+	}
+	if stop(); len(missing(logs)) > 0 {
+		c.t.Errorf("the copies still name %v", missing(logs))
 	}
 
 	c.powerCut()
@@ -326,7 +305,7 @@ func TestBugForgottenStoresOverwriteTheOnlyCopyOfTheRecords(t *testing.T) {
 	mustSay(c, "may have the latest copy", "status", "--timeout", "1s")
 	c.wait(5 * time.Second) // Until then the master takes no order to forget a node.
 	for _, store := range holders {
-		_ = c.tern("forget-store", store, "--timeout", "1s") // It fails until the master serves, but counts as the node's consent.
+		c.must("giving a node up", c.tern("forget-store", store))
 	}
 	mustSay(c, "no storage node that voted had a later copy", "status", "--timeout", "1s")
 	c.start(holders...)

@@ -31,9 +31,7 @@ func TestMastersThatLoseRecordsLeaveTheOffsiteCopyAlone(t *testing.T) {
 	c.crash("master1")
 	lost := time.Now().UTC().Format(time.RFC3339Nano)
 	c.rollBack("master1")
-	blockSavedRecords(c)
-	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
-	c.start("master1")
+	recoverFromTheFolderAlone(c)
 	c.must("confirming", c.within(timeout, func() error { return c.tern("confirm-recovery") }))
 	c.must("claiming", c.tern("confirm-recovery", "--claim-bucket")) // The folder was put back as files, as a clone's is.
 

@@ -68,6 +68,20 @@ func blockSavedRecords(c *cluster) (unblock func()) {
 	}
 }
 
+// recoverFromTheFolderAlone accepts a loss while the stores offer no copy, and gives up those that are off. They may save copies again afterwards.
+func recoverFromTheFolderAlone(c *cluster, off ...string) {
+	c.t.Helper()
+	unblock := blockSavedRecords(c)
+	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
+	c.start("master1")
+	for _, store := range off {
+		mustSay(c, "may have the latest copy", "status", "--timeout", "1s")
+		c.must("giving a node up", c.within(timeout, func() error { return c.tern("forget-store", store) }))
+	}
+	mustSay(c, "no storage node that voted had a later copy", "status")
+	unblock()
+}
+
 // awaitSavedRecords waits until store1 has saved records that are from after the call.
 func awaitSavedRecords(c *cluster) {
 	c.t.Helper()
@@ -152,13 +166,9 @@ func TestRecoveryFromAnOldFolderCanBeUndone(t *testing.T) {
 	if log := c.log("master1"); !strings.Contains(log, "old copy") {
 		t.Fatal("the master does not say that its folder is old")
 	}
-	unblock := blockSavedRecords(c)
-	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
-	c.start("master1")
+	recoverFromTheFolderAlone(c)
 	mustSay(c, "no table", "scan", "u")
 	mustSay(c, rowValue(1), "scan", "t")
-	mustSay(c, "no storage node that voted had a later copy", "status")
-	unblock()
 	awaitSavedRecords(c) // The right folder must prevail over this copy.
 	c.wait(5 * time.Second)
 
@@ -183,9 +193,7 @@ func TestAcceptedLossOfAServersRecord(t *testing.T) {
 	c.unmount("master1")
 	c.rollBack("master1")
 
-	blockSavedRecords(c)
-	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
-	c.start("master1")
+	recoverFromTheFolderAlone(c)
 	mustSay(c, "confirm-recovery", "status")
 	c.must("tern check", c.within(timeout, c.check))
 	c.must("reading the rows that are in SSTables", c.verifyTable("t", c.backups["t-backup"]))
@@ -265,9 +273,7 @@ func TestAStoreMissesARecovery(t *testing.T) {
 	c.crash("master1", "store3")
 	c.unmount("master1")
 	c.rollBack("master1")
-	blockSavedRecords(c)
-	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
-	c.start("master1")
+	recoverFromTheFolderAlone(c, "store3")
 	mustSay(c, rowValue(1), "scan", "t") // So both stores have joined the new generation.
 
 	c.powerCut()

@@ -267,6 +267,24 @@ func TestUpgradeWithoutTheMastersFolder(t *testing.T) {
 	c.mustSurvive()
 }
 
+// B202. The recovery raises the folder's version, which must not pass for a change that the copies lack.
+func TestBugARecoveryFromAFolderOfBeforeTheUpgradeIgnoresTheCopies(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{binary: testkit.EarlierProgram(t, "82e4e8d6")})
+	c.fill("t")
+	c.stop("server1")
+	c.stop(threeStores...)
+	c.stop("master1")
+	c.snapshot("master1")
+	c.binary = currentBinary(t)
+	c.mustServe()
+	c.fill("u")
+	c.crash("master1")
+	c.rollBack("master1")
+	c.must("accepting the loss", c.tern("recover-master", "--accept-loss", c.dir("master1")))
+	c.mustServe()
+}
+
 func TestUpgradeOfTernUpFrom54a231f(t *testing.T)  { upgradeOfTernUp(t, "54a231f") }
 func TestUpgradeOfTernUpFrom7b6468c(t *testing.T)  { upgradeOfTernUp(t, "7b6468c") }
 func TestUpgradeOfTernUpFrom82e4e8d6(t *testing.T) { upgradeOfTernUp(t, "82e4e8d6") }

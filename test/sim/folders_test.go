@@ -386,13 +386,16 @@ func TestNoSpareNodeIsGivenASayWhileMostDomainsAreAway(t *testing.T) {
 	})
 }
 
-// excuse consents to the masters' restart for a storage node that is off, as tern forget-store does first. The node is not declared lost.
+// excuse consents to the masters' restart for a storage node that is off, as tern forget-store does.
 func (st *stage) excuse(n *node) {
 	st.t.Helper()
 	time.Sleep(time.Second)
 	person := st.NewHost("person")
 	defer person.Kill()
-	st.must(continuity.NewFollower(person.Start().Etcd(), continuity.FollowerConfig{}).Excuse(st.within(serviceLimit), n.Name))
+	orders := continuity.NewFollower(person.Start().Etcd(), continuity.FollowerConfig{})
+	st.eventually(serviceLimit, func(ctx context.Context) error {
+		return orders.ForgetStore(ctx, n.Name, func(string) bool { return false })
+	})
 }
 
 // The server dies while no volume takes a segment, so nothing closes its last one. Then the disks that had that are replaced too.

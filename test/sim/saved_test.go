@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/snapshot"
 	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -192,5 +194,74 @@ func TestBugFilesAreDeletedThoughNoCopyCanBeSaved(t *testing.T) {
 		if removed.Load() == 0 {
 			t.Error("nothing has been deleted since the copies were saved")
 		}
+	})
+}
+
+func hasTable(name string) func(key, value string) bool {
+	return func(key, value string) bool {
+		return key == "/tern/tables/"+name && strings.Contains(value, string(registry.Ready))
+	}
+}
+
+// B203. Other nodes stand in for the three that save the records. If none can, the change is not acknowledged.
+func TestBugATableIsAcknowledgedWithNoSavedCopy(t *testing.T) {
+	for _, fault := range []string{"down", "lost", "failing", "hanging", "all failing"} {
+		t.Run(fault, func(t *testing.T) {
+			var copies savedCopies
+			var faulty sync.Map
+			s := calm()
+			s.Stores, s.saveRecords = 7, func(node string, saved []byte) error {
+				if _, ok := faulty.Load(node); !ok {
+					return copies.saveAfter(0)(node, saved)
+				}
+				if fault == "hanging" {
+					time.Sleep(time.Minute)
+				}
+				return errors.New("the disk takes no copy")
+			}
+			onStage(t, s, func(st *stage) {
+				defer time.Sleep(time.Minute)
+				defer faulty.Clear()
+				volume, err := st.registry.Volume(st.ctx, snapshot.SavingVolume)
+				st.must(err)
+				for _, n := range st.stores {
+					if fault == "all failing" || slices.Contains(volume.Stores[:], n.Name) {
+						faulty.Store(n.Name, true)
+						if fault == "down" {
+							n.kill()
+							time.Sleep(10 * time.Second)
+						}
+					}
+				}
+				if fault == "lost" {
+					st.loseSavers(3)
+				}
+				err = st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "new", Families: []tern.Family{{Name: "f"}}})
+				if have := copies.count(hasTable("new")); err == nil && have < registry.Quorum || err != nil && fault != "all failing" {
+					t.Errorf("%d saved copies have the table, whose creation gave %v", have, err)
+				}
+			})
+		})
+	}
+}
+
+// B212.
+func TestBugSettingsDrainsAndInstancesAreAcknowledgedUnsaved(t *testing.T) {
+	var copies savedCopies
+	s := calm()
+	s.Stores, s.saveRecords = 4, copies.saveAfter(100*time.Millisecond)
+	onStage(t, s, func(st *stage) {
+		mustBeSaved := func(key, part string, err error) {
+			st.must(err)
+			if have := copies.count(func(k, v string) bool { return k == key && strings.Contains(v, part) }); have < registry.Quorum {
+				t.Errorf("%d saved copies have the change to %s", have, key)
+			}
+		}
+		_, err := st.admin.ChangeSettings(st.within(serviceLimit), tern.SettingsChange{TabletBytes: new(int64(7654321))})
+		mustBeSaved("/tern/settings", "7654321", err)
+		_, err = st.admin.Drain(st.within(serviceLimit), st.servers[0].Name)
+		mustBeSaved("/tern/draining/"+st.servers[0].Name, "", err)
+		err = st.admin.ChangeInstances(st.within(serviceLimit), tern.InstancesChange{Add: []string{"another"}})
+		mustBeSaved("/tern/instances", "another", err)
 	})
 }

@@ -77,3 +77,52 @@ func TestOfTwoSettingsAtOnceTheLeaderFollowsTheOneThatStays(t *testing.T) {
 		}
 	})
 }
+
+// B211.
+func TestBugChangesOfTwoSettingsUndoEachOther(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		defer st.master.SlowNetwork(50 * time.Millisecond)()
+		want := st.tablets
+		for range 10 {
+			want.TabletBytes++
+			want.MergeAfter++
+			change := func(c tern.SettingsChange) func(context.Context) {
+				return func(context.Context) {
+					if _, err := st.admin.ChangeSettings(st.within(serviceLimit), c); err != nil {
+						t.Error(err)
+					}
+				}
+			}
+			st.inBackground(change(tern.SettingsChange{TabletBytes: &want.TabletBytes}), change(tern.SettingsChange{MergeAfter: &want.MergeAfter}))()
+			st.requireSettings(want)
+		}
+	})
+}
+
+// B312, and B211 for a command that follows a drain while another cancels it.
+func TestBugDrainsAtOnceLeaveNoServerOrUndoACancellation(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		defer st.master.SlowNetwork(50 * time.Millisecond)()
+		for range 5 {
+			drained := make(chan string, len(st.servers))
+			var drains []func(context.Context)
+			for _, n := range st.servers {
+				drains = append(drains, func(context.Context) {
+					if _, err := st.admin.Drain(st.within(serviceLimit), n.Name); err == nil {
+						drained <- n.Name
+					}
+				})
+			}
+			st.inBackground(drains...)()
+			if close(drained); len(drained) != len(st.servers)-1 {
+				t.Fatalf("%d of %d servers are being drained", len(drained), len(st.servers))
+			}
+			for name := range drained {
+				st.must(st.admin.CancelDrain(st.within(serviceLimit), name))
+				if _, err := st.admin.DrainProgress(st.within(serviceLimit), name); err == nil {
+					t.Fatalf("the drain of %s goes on after it was cancelled", name)
+				}
+			}
+		}
+	})
+}

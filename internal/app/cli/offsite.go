@@ -71,17 +71,10 @@ Given the URL of the present copy, it resumes that. Settings that are not given 
 			}
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			now, err := c.OffsiteStatus(ctx)
-			if err != nil {
-				return err
-			}
-			if now.URL != "" { // A default must not shorten the history.
-				keepUnless(flags.Changed("every"), &given.Every, now.Every)
-				keepUnless(flags.Changed("history"), &given.History, now.History)
-				keepUnless(flags.Changed("daily"), &given.Daily, now.Daily)
-				keepUnless(flags.Changed("rate"), &given.BytesPerS, now.BytesPerS)
-			}
-			status, err := c.StartOffsite(ctx, args[0], given)
+			status, err := c.ChangeOffsite(ctx, args[0], tern.OffsiteChange{
+				Every: ifGiven(cmd, "every", &given.Every), History: ifGiven(cmd, "history", &given.History),
+				Daily: ifGiven(cmd, "daily", &given.Daily), BytesPerS: ifGiven(cmd, "rate", &given.BytesPerS),
+			})
 			if err == nil {
 				out.either(status, func() {
 					out.printf("Copying to %s\nKeep that URL away from this site: 'tern init --from' takes it.\n", status.URL)
@@ -93,12 +86,6 @@ Given the URL of the present copy, it resumes that. Settings that are not given 
 			return err
 		}, nil
 	})
-}
-
-func keepUnless[T any](changed bool, setting *T, old T) {
-	if !changed {
-		*setting = old
-	}
 }
 
 func pointTime(micros int64) string { return formatTimestamp(tern.Timestamp(micros)) }

@@ -34,8 +34,8 @@ more, even after a restart, until --cancel.`,
 }
 
 func followDrain(ctx context.Context, c *tern.Client, out *output, node string) error {
-	for shown := ""; ; {
-		left, err := c.Drain(ctx, node)
+	for shown, ask := "", c.Drain; ; ask = c.DrainProgress {
+		left, err := ask(ctx, node)
 		if err != nil {
 			return err
 		}

@@ -24,21 +24,20 @@ func (a *app) settingsCommand() *cobra.Command {
 	flags.BoolVar(&given.Pushback, "pushback", false, "slow the writers to tablets whose compaction is behind")
 	flags.BoolVar(&given.TrustNTP, "trust-ntp", false, "count outages towards the age of cells if the kernels show NTP; a wrong time then deletes live cells")
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, _ []string) error {
+		change := tern.SettingsChange{
+			Automatic:           ifGiven(cmd, "automatic", &given.Automatic),
+			TabletBytes:         ifGiven(cmd, "tablet-bytes", &given.TabletBytes),
+			MergeAfter:          ifGiven(cmd, "merge-after", &given.MergeAfter),
+			CompactionBytesPerS: ifGiven(cmd, "compaction-rate", &given.CompactionBytesPerS),
+			Pushback:            ifGiven(cmd, "pushback", &given.Pushback),
+			TrustNTP:            ifGiven(cmd, "trust-ntp", &given.TrustNTP),
+		}
 		s, err := c.Settings(ctx)
+		if err == nil && change != (tern.SettingsChange{}) {
+			s, err = c.ChangeSettings(ctx, change)
+		}
 		if err != nil {
 			return err
-		}
-		was := *s
-		take(flags.Changed("automatic"), &s.Automatic, given.Automatic)
-		take(flags.Changed("tablet-bytes"), &s.TabletBytes, given.TabletBytes)
-		take(flags.Changed("merge-after"), &s.MergeAfter, given.MergeAfter)
-		take(flags.Changed("compaction-rate"), &s.CompactionBytesPerS, given.CompactionBytesPerS)
-		take(flags.Changed("pushback"), &s.Pushback, given.Pushback)
-		take(flags.Changed("trust-ntp"), &s.TrustNTP, given.TrustNTP)
-		if *s != was {
-			if err := c.SetSettings(ctx, s); err != nil {
-				return err
-			}
 		}
 		out.either(s, func() {
 			out.printf("automatic        %t\ntablet-bytes     %s\nmerge-after      %v\ncompaction-rate  %s\npushback         %t\ntrust-ntp        %t\n",
@@ -48,10 +47,12 @@ func (a *app) settingsCommand() *cobra.Command {
 	})
 }
 
-func take[T any](given bool, setting *T, value T) {
-	if given {
-		*setting = value
+// ifGiven returns nil unless the flag is on the command line.
+func ifGiven[T any](cmd *cobra.Command, flag string, value *T) *T {
+	if cmd.Flags().Changed(flag) {
+		return value
 	}
+	return nil
 }
 
 func rateLimit(bytesPerS int64) string {

@@ -108,6 +108,9 @@ func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if _, err := embedded.FinishRecovery(etcdDir(f)); err != nil {
+		return err
+	}
 	label := f.Label()
 	config, err := m.memberConfig(ctx, f)
 	if err != nil {
@@ -408,13 +411,15 @@ func RecoverMaster(ctx context.Context, r Recovery) (name, backup string, err er
 
 // somePeerListens tells a master that has lost its disk from one of a new cluster, whose peers all refuse an even number too.
 func (m *masterNode) somePeerListens(ctx context.Context) bool {
+	addrs := slices.Collect(maps.Values(m.config.Peers))
+	return slices.Contains(parallel.Map(len(addrs), addrs, func(addr string) bool { return listens(ctx, addr) }), true)
+}
+
+func listens(ctx context.Context, addr string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	addrs := slices.Collect(maps.Values(m.config.Peers))
-	return slices.Contains(parallel.Map(len(addrs), addrs, func(addr string) bool {
-		conn, err := rpc.TCP{}.Dial(ctx, addr)
-		return err == nil && conn.Close() == nil
-	}), true)
+	conn, err := rpc.TCP{}.Dial(ctx, addr)
+	return err == nil && conn.Close() == nil
 }
 
 // checkPeers lets the masters of a cluster that exists be an even number, as they must between the removal of one and the arrival of the next.

@@ -60,7 +60,7 @@ func (m *masterNode) waitSummary() string {
 	return "it is starting"
 }
 
-// callsWithoutStores lets a person end the wait for storage nodes with `tern forget-store`, and that of a copy with `tern confirm-recovery`.
+// callsWithoutStores lets a person end the wait for storage nodes with `tern forget-store` or `forget-disk`, and that of a copy with `tern confirm-recovery`.
 // No master leads, so each names itself.
 func (m *masterNode) callsWithoutStores() *rpc.Server {
 	calls := &rpc.Server{Next: func() (*rpc.Server, error) { return nil, m.notServing() }}
@@ -68,9 +68,10 @@ func (m *masterNode) callsWithoutStores() *rpc.Server {
 		return &wire.Directory{Leader: m.addr}, nil
 	})
 	wire.ForgetStore.Handle(calls, func(ctx context.Context, store *wire.NodeName) (*rpc.None, error) {
-		// The client asks again, until a master leads and declares the node lost.
-		_ = m.follower.Load().Excuse(ctx, store.Name)
-		return nil, m.notServing()
+		return nil, m.follower.Load().ForgetStore(ctx, store.Name, func(addr string) bool { return listens(ctx, addr) })
+	})
+	wire.ForgetDisk.Handle(calls, func(ctx context.Context, store *wire.NodeName) (*rpc.None, error) {
+		return nil, m.follower.Load().ForgetDisk(ctx, store.Name, func(addr string) bool { return listens(ctx, addr) })
 	})
 	wire.ConfirmRecovery.Handle(calls, func(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
 		err := m.follower.Load().ConfirmCopy(ctx)

@@ -203,8 +203,12 @@ func (m *Manager) StartCopy(ctx context.Context, request *wire.StartOffsiteReque
 			o.URL, o.Generation, o.Last = folder.URL, mathrand.Uint64(), registry.LastPoint{}
 			o.Number = max(o.Number, newest.Number) + 1
 		}
-		o.Settings, o.Stopped = request.Settings, false
-		return nil
+		settings := request.Settings
+		if request.Change != nil && o.Settings != (wire.OffsiteSettings{}) {
+			settings = o.Settings.Changed(*request.Change)
+		}
+		o.Settings, o.Stopped = settings, false
+		return checkSettings(settings)
 	})
 	if err != nil {
 		return nil, lead.Halfway(err)

@@ -48,7 +48,7 @@ func (f *Follower) consider(ctx context.Context, s *followerState, masters regis
 	s.undecided = f.Votes || f.Tallies
 	if f.Votes && !s.voted {
 		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Disk: f.Disk, Time: string(*f.kept.stored.Load())}
-		vote.InTouch = s.inTouch(masters)
+		vote.Addr, vote.InTouch = f.Addr, s.inTouch(masters)
 		vote.RanOn = s.served && !s.copied && masters.JustBefore(s.followed.Current)
 		vote.Copied, vote.Unmarked = s.copied && f.Copied, s.copied && f.Unmarked
 		if masters.Cause == timeline.AcceptedLoss && f.Saved != nil && !vote.Empty {
@@ -129,26 +129,27 @@ func (f *Follower) confirm(ctx context.Context, masters registry.Identity, next 
 			return err
 		}
 	}
+	orders, err := f.raw.ordersIn(ctx, votes)
+	if err != nil {
+		return err
+	}
+	if early := len(orders) - kv.MaxOps/2; early > 0 { // A whole failure domain's do not fit.
+		if err := snapshot.ApplyDuringVote(ctx, f.raw.kv, masters, orders[:early]); err != nil {
+			return err
+		}
+		orders = orders[early:]
+	}
 	regained, err := f.raw.RegainTime(ctx, masters, votes)
 	if err != nil {
 		return err
 	}
-	return f.raw.ReplaceHistory(ctx, masters, next, append(last, regained...)...)
+	return f.raw.ReplaceHistory(ctx, masters, next, slices.Concat(last, regained, orders)...)
 }
 
 // Stalled reports whether this master or storage node has done its part in a vote, and waited some seconds for the others.
 func (f *Follower) Stalled() bool {
 	s := f.last.Load()
 	return s.undecided && (time.Since(s.proposedAt) > timeline.ObjectionWait || errors.Is(s.err, ErrMayBeACopy))
-}
-
-// Excuse consents to the proposed timeline for a storage node that a person has given up on.
-func (f *Follower) Excuse(ctx context.Context, store string) error {
-	masters, err := f.raw.Identity(ctx)
-	if err != nil || masters.State != timeline.Proposed {
-		return err
-	}
-	return f.raw.PutVote(ctx, masters, timeline.Vote{Node: store, Timeline: masters.Current, Excused: true})
 }
 
 // passOver records that a confirmed timeline has gone on without what a storage node has seen.

@@ -73,7 +73,7 @@ type Continuity interface {
 	// that keep a copy of the records, it passes a new copy to save soon after each change.
 	SaveRecords(ctx context.Context, node string, log *slog.Logger, save func([]byte) error)
 
-	// AwaitSaved returns once this storage node's copy of the records has a stamp, or could not be saved. A node that keeps none now fails at once.
+	// AwaitSaved returns once this storage node's copy of the records has a stamp, or could not be saved. A node that keeps none begins to.
 	// One that has no place for a copy succeeds, since no recovery could go by an old one of its.
 	// If now is set, the node does not rest before that save.
 	AwaitSaved(ctx context.Context, stamp timeline.Position, now bool) error

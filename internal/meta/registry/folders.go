@@ -29,7 +29,7 @@ func (s Store) Unconfirmed() bool { return s.Left != "" }
 
 // succeeding returns s as it is to replace the node's stored record. That record says which folder is confirmed, not the node.
 func (s Store) succeeding(old Store) Store {
-	if s.Left, s.LeftLocation = old.ConfirmedDisk(), old.ConfirmedLocation(); s.Left == s.Disk {
+	if s.Left, s.LeftLocation = old.ConfirmedDisk(), old.ConfirmedLocation(); s.Left == s.Disk || old.NextMeant {
 		s.Left, s.LeftLocation = "", ""
 	}
 	s.Behind, s.Outlasted = s.Behind && s.Unconfirmed(), old.Outlasted

@@ -116,20 +116,32 @@ func (t *Term) commitAt(ctx context.Context, conditions []kv.Unchanged, ops ...k
 
 // Settings returns the cluster's settings.
 func (r *Registry) Settings(ctx context.Context) (wire.Settings, error) {
+	settings, _, err := r.settings(ctx)
+	return settings, err
+}
+
+func (r *Registry) settings(ctx context.Context) (wire.Settings, kv.Revision, error) {
 	settings, revision, err := get[wire.Settings](ctx, r, keyspace.SettingsKey)
 	if revision == 0 {
 		settings = wire.DefaultSettings()
 	}
-	return settings, err
+	return settings, revision, err
 }
 
-// PutSettings replaces them. If it lands late, it does not undo a change made since.
+// PutSettings replaces them.
 func (t *Term) PutSettings(ctx context.Context, settings wire.Settings) error {
-	_, revision, err := get[wire.Settings](ctx, t.Registry, keyspace.SettingsKey)
+	_, err := t.UpdateSettings(ctx, func(wire.Settings) wire.Settings { return settings })
+	return err
+}
+
+// UpdateSettings returns them as they are afterwards. If it lands late, it does not undo a change made since.
+func (t *Term) UpdateSettings(ctx context.Context, change func(wire.Settings) wire.Settings) (wire.Settings, error) {
+	settings, revision, err := t.settings(ctx)
 	if err != nil {
-		return err
+		return settings, err
 	}
-	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.SettingsKey, Revision: revision}}, put(keyspace.SettingsKey, settings))
+	settings = change(settings)
+	return settings, t.commit(ctx, []kv.Unchanged{{Key: keyspace.SettingsKey, Revision: revision}}, put(keyspace.SettingsKey, settings))
 }
 
 // MirrorDraining follows the names, in order, of the nodes that are to be emptied.

@@ -42,7 +42,13 @@ func (k *receiptKeys) release(key string) {
 	k.idle = append(k.idle, key)
 }
 
-// Receipts are those of one call's changes to tables, backups and tokens.
+// receipted begin the keys that commands change.
+var receipted = []string{
+	keyspace.TablesPrefix, keyspace.TokensPrefix, keyspace.SettingsKey, keyspace.InstancesKey, keyspace.DrainingPrefix,
+	keyspace.OffsiteKey, keyspace.SourcesPrefix, keyspace.StoresPrefix, keyspace.DeletesHeldKey,
+}
+
+// Receipts are those of one call's changes to those keys.
 type Receipts struct {
 	term *Term
 
@@ -60,7 +66,7 @@ func (t *Term) WithReceipts(ctx context.Context) (context.Context, *Receipts) {
 
 func (t *Term) txnWithReceipt(ctx context.Context, conditions []kv.Unchanged, ops []kv.Op) (kv.Revision, error) {
 	r, wanted := ctx.Value(receiptsKey{}).(*Receipts)
-	if !wanted || len(ops) == 0 || !strings.HasPrefix(ops[0].Key, keyspace.TablesPrefix) && !strings.HasPrefix(ops[0].Key, keyspace.TokensPrefix) {
+	if !wanted || len(ops) == 0 || !slices.ContainsFunc(receipted, func(prefix string) bool { return strings.HasPrefix(ops[0].Key, prefix) }) {
 		return t.kv.Txn(ctx, conditions, ops...)
 	}
 	receipt := put(t.receipts.take(), rand.Text())

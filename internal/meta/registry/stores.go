@@ -39,6 +39,8 @@ type Store struct {
 	// Location is where Disk is on its machine, and LeftLocation where Left was. PutStore sets the latter. Cluster version 5 had neither.
 	Location     string `json:",omitzero"`
 	LeftLocation string `json:",omitzero"`
+	// NextMeant says that a person has confirmed the folder on which the node waits to join. PutStore clears it.
+	NextMeant bool `json:",omitzero"`
 	// Behind says that an unconfirmed folder has yet to learn from other nodes that these masters are the cluster's.
 	Behind bool `json:",omitzero"`
 	// Replaceable says that an unconfirmed folder is to be confirmed once it has been refilled.

@@ -55,13 +55,13 @@ func (t *Term) RaiseVersion(ctx context.Context, to Version) error {
 	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.ClusterKey, Revision: revision}}, ops...)
 }
 
-// AtLeastOldest returns the value of keyspace.ClusterKey with a version that earlier programs refuse. A damaged one stays as it is.
-func AtLeastOldest(value string) string {
+// WithVersion returns the value of keyspace.ClusterKey with at least a version. A damaged one stays as it is.
+func WithVersion(value string, least Version) string {
 	c, err := decode[cluster](kv.Entry{Value: []byte(value)})
-	if err != nil || c.Format >= Oldest {
+	if err != nil || c.Format >= least {
 		return value
 	}
-	c.Format = Oldest
+	c.Format = least
 	return string(put(keyspace.ClusterKey, c).Value)
 }
 

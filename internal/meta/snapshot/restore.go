@@ -53,11 +53,11 @@ func Offer(ctx context.Context, store kv.Store, on registry.Identity, node strin
 	for piece := range slices.Chunk(saved, txnBytes) {
 		ops = append(ops, kv.Op{Key: keyspace.Numbered(keyspace.OffersPrefix+offerName(node, number)+"/", uint64(len(ops))), Value: piece})
 	}
-	return applyDuringVote(ctx, store, on, ops)
+	return ApplyDuringVote(ctx, store, on, ops)
 }
 
-// applyDuringVote makes changes in order, in as many transactions as they need.
-func applyDuringVote(ctx context.Context, store kv.Store, on registry.Identity, ops []kv.Op) error {
+// ApplyDuringVote makes changes in order, in as many transactions as they need.
+func ApplyDuringVote(ctx context.Context, store kv.Store, on registry.Identity, ops []kv.Op) error {
 	for len(ops) > 0 {
 		n, size := 1, len(ops[0].Value)
 		for n < min(len(ops), kv.MaxOps) && size+len(ops[n].Value) <= txnBytes {
@@ -94,6 +94,15 @@ func offered(ctx context.Context, store kv.Store, votes []timeline.Vote) (copies
 		}
 	}
 	return copies, nil
+}
+
+// OfferedStores returns the storage nodes' records in all copies that the voters have offered.
+func OfferedStores(ctx context.Context, store kv.Store, votes []timeline.Vote) (stores []registry.Store, _ error) {
+	copies, err := offered(ctx, store, votes)
+	for _, saved := range copies {
+		stores = append(stores, valuesUnder[registry.Store](saved.Values, keyspace.StoresPrefix)...)
+	}
+	return stores, err
 }
 
 // timelines lists the confirmed timelines that the records come from, each with the last revision that they have of it.
@@ -191,6 +200,7 @@ func difference(from, to map[string]string) (ops []kv.Op) {
 }
 
 // endOf returns a folder's last confirmed timeline, and its last significant change. etcd's own revision has risen with every start.
+// The cluster's version does not count, since a start or a recovery raises it after that timeline has ended.
 func endOf(on registry.Identity, entries []kv.Entry) (end timeline.Ended, _ error) {
 	if len(on.Past) > 0 {
 		end.ID = on.Past[len(on.Past)-1].ID
@@ -199,7 +209,7 @@ func endOf(on registry.Identity, entries []kv.Entry) (end timeline.Ended, _ erro
 		if e.Key == keyspace.RestoringKey {
 			return keyspace.Decode[timeline.Ended](e)
 		}
-		if keyspace.Significant(e.Key) {
+		if keyspace.Significant(e.Key) && e.Key != keyspace.ClusterKey {
 			end.Last = max(end.Last, int64(e.Revision))
 		}
 	}
@@ -231,7 +241,7 @@ func Restore(ctx context.Context, store kv.Store, on registry.Identity, voters [
 		list := chosen.timelines()
 		want = maps.Clone(chosen.Values)
 		if value, saved := want[keyspace.ClusterKey]; saved {
-			want[keyspace.ClusterKey] = registry.AtLeastOldest(value)
+			want[keyspace.ClusterKey] = registry.WithVersion(value, max(on.Version, registry.Oldest))
 		}
 		want[keyspace.RestoredKey] = string(keyspace.Put(keyspace.RestoredKey, list[max(len(list)-maxRestored, 0):]).Value)
 	}
@@ -252,7 +262,7 @@ func Restore(ctx context.Context, store kv.Store, on registry.Identity, voters [
 			want[keyspace.MarkKey] = other.Values[keyspace.MarkKey]
 		}
 	}
-	if err := applyDuringVote(ctx, store, on, append([]kv.Op{keyspace.Put(keyspace.RestoringKey, end)}, difference(own, want)...)); err != nil {
+	if err := ApplyDuringVote(ctx, store, on, append([]kv.Op{keyspace.Put(keyspace.RestoringKey, end)}, difference(own, want)...)); err != nil {
 		return nil, err
 	}
 	return []kv.Op{{Key: keyspace.RestoringKey}, keyspace.Put(keyspace.AttemptKey, from), keyspace.Put(keyspace.DeletesHeldKey, report)}, nil
@@ -263,7 +273,8 @@ var ErrNoCopy = errors.New("this master has no records of its own, and no storag
 	"start all storage nodes, on their own disks and with this master in --etcd, and check the --cluster-id that 'tern recover-master' was given")
 
 // awaitHolders fails until the storage nodes that some records know of have had their say. The folder alone may know too few.
-// It reports whether the latest copy was on offer: all that were to save one have voted, or most have and no node has a stamp beyond at.
+// If a node has a stamp beyond at, that means all of them: the three that were to save a copy may have been replaced, or stood in for.
+// It reports whether the latest copy was on offer: all have voted from their disks, or two of those three have and there is no such stamp.
 func awaitHolders(on registry.Identity, values map[string]string, at point, votes []timeline.Vote) (latest bool, _ error) {
 	stores, volumes := valuesUnder[registry.Store](values, keyspace.StoresPrefix), valuesUnder[registry.Volume](values, keyspace.VolumesPrefix)
 	voters := registry.VotersOf(stores, volumes)
@@ -276,25 +287,31 @@ func awaitHolders(on registry.Identity, values map[string]string, at point, vote
 	}
 	saving, _ := keyspace.Decode[registry.Volume](kv.Entry{Value: []byte(values[keyspace.Numbered(keyspace.VolumesPrefix, SavingVolume)])})
 	var informed int
-	var silent []string
+	var silent, silentSavers []string
 	for _, holder := range voters {
 		i := slices.IndexFunc(votes, func(v timeline.Vote) bool { return v.Node == holder.Name })
+		saves := slices.Contains(saving.Stores[:], holder.Name)
 		switch {
-		case !slices.Contains(saving.Stores[:], holder.Name):
 		case i < 0 && !holder.Lost:
-			silent = append(silent, holder.Name)
-		case i >= 0 && !votes[i].Empty && !votes[i].Excused:
+			if silent = append(silent, holder.Name); saves {
+				silentSavers = append(silentSavers, holder.Name)
+			}
+		case i >= 0 && saves && !votes[i].Empty && !votes[i].Excused:
 			informed++
 		}
 	}
-	if informed <= registry.Copies/2 && len(silent) > 0 {
+	beyond := slices.ContainsFunc(votes, func(v timeline.Vote) bool {
+		return !on.Holds(v.Seen) && cmp.Or(cmp.Compare(v.Seen.Generation, at.Generation), cmp.Compare(v.Seen.Stamp, int64(at.Revision))) > 0
+	})
+	if !beyond {
+		silent = silentSavers
+	}
+	if (beyond || informed <= registry.Copies/2) && len(silent) > 0 {
 		return false, fmt.Errorf("these storage nodes may have the latest copy of the masters' records, and have not voted: %s. "+
 			"Start them on their own disks, or run 'tern forget-store' on those that are gone for good", strings.Join(silent, ", "))
 	}
-	beyond := slices.ContainsFunc(votes, func(v timeline.Vote) bool { // Those that have voted may have been off at the time.
-		return cmp.Or(cmp.Compare(v.Seen.Generation, at.Generation), cmp.Compare(v.Seen.Stamp, int64(at.Revision))) > 0
-	})
-	return informed == registry.Copies || informed > registry.Copies/2 && !beyond, nil
+	gone := slices.ContainsFunc(votes, func(v timeline.Vote) bool { return v.Empty || v.Excused }) // It may have stood in.
+	return informed == registry.Copies && !gone || informed > registry.Copies/2 && !beyond, nil
 }
 
 // valuesUnder decodes the values under a prefix, in order of key. It leaves out any that is damaged.

@@ -129,7 +129,7 @@ func TestBugARecoveryFromAFolderAloneMakesRevokedTokensGood(t *testing.T) {
 	}
 }
 
-// B107: a and b were off when the token was revoked. c had saved that, and is off now. d has the revocation's stamp.
+// B107: a and b were off when the token was revoked. c had saved that, and is given up now. d has the revocation's stamp.
 func TestBugARecoveryFromTwoStaleCopiesMakesRevokedTokensGood(t *testing.T) {
 	for _, c := range []struct {
 		voters string
@@ -156,6 +156,12 @@ func TestBugARecoveryFromTwoStaleCopiesMakesRevokedTokensGood(t *testing.T) {
 				seen.Revision, seen.Stamp = 50, c.stamp
 			}
 			votes = append(votes, timeline.Vote{Node: name, Timeline: on.Current, Seen: seen, Offers: name == "a"})
+		}
+		if !c.kept {
+			if _, err := Restore(ctx, store, on, nil, votes); err == nil {
+				t.Error("the recovery does not wait for c")
+			}
+			votes = append(votes, timeline.Vote{Node: "c", Timeline: on.Current, Excused: true})
 		}
 		check(r.ReplaceHistory(ctx, on, on.History, must(Restore(ctx, store, on, nil, votes))...))
 		if tokens := must(r.Tokens(ctx)); len(tokens) > 0 != c.kept {
@@ -189,6 +195,34 @@ func TestARecoveryWaitsForTheNodesThatTheCopyNames(t *testing.T) {
 		if (err == nil) != (step.waitsFor == "") || err != nil && !strings.Contains(err.Error(), ": "+step.waitsFor+".") {
 			t.Errorf("after the vote of %s: %v", step.voter, err)
 		}
+	}
+}
+
+// B214: a and b were replaced, and their copies still name them as savers. Their stamps show that there is a later one.
+func TestBugARecoveryTakesAFormerSaversCopy(t *testing.T) {
+	for stamp, waits := range map[int64]bool{40: false, 90: true} {
+		ctx, store := t.Context(), memkv.New()
+		on := proposeALoss(ctx, registry.New(store))
+		stale := savedRecords{Format: savedFormat, Node: "a", At: point{0, 40}, Values: savedValues(first(store.List(ctx, keyspace.ClusterKey)))}
+		stale.History = timeline.History{Current: on.Past[0].ID, State: timeline.Confirmed}
+		ops := []kv.Op{
+			keyspace.Put(keyspace.Numbered(keyspace.VolumesPrefix, SavingVolume), registry.Volume{Stores: [registry.Copies]string{"a", "b", "c"}}),
+			keyspace.Put(keyspace.Numbered(keyspace.VolumesPrefix, SavingVolume+1), registry.Volume{Stores: [registry.Copies]string{"c", "d", "e"}}),
+		}
+		var votes []timeline.Vote
+		for name := range strings.FieldsSeq("a b c d e") {
+			ops = append(ops, keyspace.Put(keyspace.StoresPrefix+name, registry.Store{Name: name, Domain: name}))
+			seen := timeline.Position{Timeline: on.Past[0].ID, Revision: 100, Stamp: stamp}
+			votes = append(votes, timeline.Vote{Node: name, Timeline: on.Current, Seen: seen, Offers: name == "a"})
+		}
+		for _, op := range ops {
+			stale.Values[op.Key] = string(op.Value)
+		}
+		check(Offer(ctx, store, on, "a", 0, stale.encode()))
+		if _, err := Restore(ctx, store, on, nil, votes[:3]); waits != (err != nil) || waits && !strings.Contains(err.Error(), ": d, e.") {
+			t.Errorf("with a stamp of %d: %v", stamp, err)
+		}
+		must(Restore(ctx, store, on, nil, votes))
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package snapshot has the copy of the masters' records that three storage nodes keep on their disks.
+// Package snapshot has the copy of the masters' records that storage nodes keep on their disks.
 // Only a recovery with an accepted loss reads it: see restore.go.
 package snapshot
 
@@ -20,7 +20,7 @@ const (
 	savedFormat = 1
 	// maxSavedBytes is ten times what the records of 1,000 nodes take.
 	maxSavedBytes = 256 << 20
-	// SavingVolume is the volume whose nodes save the records. They are in three failure
+	// SavingVolume is the volume whose nodes always save the records. They are in three failure
 	// domains, and the leading master replaces any that is lost.
 	SavingVolume ids.Volume = 1
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
-	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
@@ -22,12 +21,15 @@ import (
 type Saver struct {
 	started atomic.Bool
 	active  atomic.Pointer[recordsCopy] // Nil unless the node keeps a snapshot just now.
+	awaits  atomic.Int64                // Counts the calls of Await that are under way.
+	changed notify.Broadcast            // Raised when Await is called, and when active is set.
 }
 
 // Started reports whether Run has been called.
 func (sv *Saver) Started() bool { return sv.started.Load() }
 
 // Run returns when ctx ends. While the node is in SavingVolume, it passes a new snapshot to save soon after each change.
+// Any other node stands in when Await is called, and looks after each saveEvery whether anybody still waits.
 func (sv *Saver) Run(ctx context.Context, store kv.Store, generation uint64, node string, log *slog.Logger, save func([]byte) error) {
 	sv.started.Store(true)
 	var volume *registry.Mirror[registry.Volume]
@@ -38,27 +40,36 @@ func (sv *Saver) Run(ctx context.Context, store kv.Store, generation uint64, nod
 	if err != nil {
 		return
 	}
-	awaitMembership := func(wanted bool) {
+	awaitNeed := func(wanted bool) {
 		for ctx.Err() == nil {
-			found, changed := volume.Get()
-			if member := len(found) > 0 && slices.Contains(found[0].Stores[:], node); member == wanted {
+			found, moved := volume.Get()
+			called := sv.changed.Next()
+			standsIn := sv.awaits.Load() > 0
+			if needed := standsIn || len(found) > 0 && slices.Contains(found[0].Stores[:], node); needed == wanted {
 				return
 			}
+			var idle <-chan time.Time
+			if standsIn {
+				called, idle = nil, time.After(saveEvery)
+			}
 			select {
-			case <-changed:
+			case <-moved:
+			case <-called:
+			case <-idle:
 			case <-ctx.Done():
 			}
 		}
 	}
-	for awaitMembership(true); ctx.Err() == nil; awaitMembership(true) {
+	for awaitNeed(true); ctx.Err() == nil; awaitNeed(true) {
 		s := &recordsCopy{urgent: notify.NewSignal(), records: savedRecords{Format: savedFormat, Node: node, At: point{Generation: generation}}}
 		s.awaited, s.hurried = notify.NewSignal(), notify.NewSignal()
 		sv.active.Store(s)
+		sv.changed.Raise()
 		saving, stop := context.WithCancel(ctx)
 		var running sync.WaitGroup
 		running.Go(func() { s.follow(saving, store) })
 		running.Go(func() { s.saveChanges(saving, log, save) })
-		awaitMembership(false)
+		awaitNeed(false)
 		sv.active.Store(nil)
 		stop()
 		running.Wait()
@@ -168,31 +179,40 @@ type saveResult struct {
 	err      error
 }
 
-// Await returns once the snapshot has a stamp, or could not be saved. It fails at once if the node keeps none just now.
-// If now is set, the node does not rest before that save.
+// Await returns once the snapshot has a stamp, or could not be saved. If now is set, the node does not rest before that save.
 func (sv *Saver) Await(ctx context.Context, stamp timeline.Position, now bool) error {
-	for s := sv.active.Load(); s != nil; s = sv.active.Load() {
-		moved := s.moved.Next()
-		if tried := s.tried.Load(); tried != nil && int64(tried.revision) >= stamp.Revision {
-			return tried.err
-		}
-		s.mu.Lock()
-		arrived := s.unsaved && int64(s.records.At.Revision) >= stamp.Revision
-		s.mu.Unlock()
-		if arrived {
-			s.urgent.Raise()
-			s.awaited.Raise()
-			if now {
-				s.hurried.Raise()
+	sv.awaits.Add(1)
+	defer sv.awaits.Add(-1)
+	sv.changed.Raise()
+	for {
+		changed := sv.changed.Next()
+		var moved <-chan struct{}
+		if s := sv.active.Load(); s != nil {
+			moved = s.moved.Next()
+			if tried := s.tried.Load(); tried != nil && int64(tried.revision) >= stamp.Revision {
+				return tried.err
 			}
+			s.urge(stamp, now)
 		}
 		select {
+		case <-changed:
 		case <-moved:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	return errNotSaving
 }
 
-var errNotSaving = errs.New(errs.NotServing, "this storage node keeps no copy of the records")
+// urge has the records saved soon, if a stamp has arrived.
+func (s *recordsCopy) urge(stamp timeline.Position, now bool) {
+	s.mu.Lock()
+	arrived := s.unsaved && int64(s.records.At.Revision) >= stamp.Revision
+	s.mu.Unlock()
+	if arrived {
+		s.urgent.Raise()
+		s.awaited.Raise()
+		if now {
+			s.hurried.Raise()
+		}
+	}
+}

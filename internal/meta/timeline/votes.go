@@ -35,6 +35,7 @@ func (v Voter) Awaited(besideDoubt bool) bool { return !v.Lost || besideDoubt &&
 // Vote is a storage node's consent to a proposed timeline. An objection is no vote: it refuses the timeline at once.
 type Vote struct {
 	Node     string
+	Addr     string `json:",omitzero"`
 	Timeline ID
 	Seen     Position
 	Empty    bool   `json:",omitzero"` // The node has an empty folder, and so knows nothing.
@@ -44,6 +45,7 @@ type Vote struct {
 	InTouch  bool   `json:",omitzero"` // The node has run on, and followed the last timeline to its end, with or without a lease.
 	RanOn    bool   `json:",omitzero"` // The node has not restarted since it saw the last timeline serve.
 	Excused  bool   `json:",omitzero"` // A person has given up on the node, and cast the vote for it.
+	Meant    bool   `json:",omitzero"` // A person has confirmed the folder, and given up only the earlier ones. If it is empty, the vote is Excused.
 	Offers   bool   `json:",omitzero"` // The node has offered its copy of the records, for an AcceptedLoss,
 	Earlier  int    `json:",omitzero"` // and so many more, of earlier generations.
 	Time     string `json:",omitzero"` // The node's registry.TimeCopy, in JSON.
@@ -100,7 +102,7 @@ func (h History) AwaitsPerson(voters []Voter, votes []Vote) bool {
 // doubt says why the voter's folder may have forgotten a later history, or returns "".
 func (v Vote) doubt(of Voter) string {
 	switch {
-	case v.Empty || v.Excused:
+	case v.Empty || v.Excused || v.Meant && !v.Copied:
 	case v.Copied:
 		return "its folder is a copy"
 	case v.Unmarked:
@@ -241,5 +243,6 @@ func MissingVotesError(missing []string, doubts map[string]string) error {
 		why = append(why, fmt.Sprintf(". %s counts only if every domain agrees, since %s", name, doubts[name]))
 	}
 	return fmt.Errorf("storage nodes in most failure domains must confirm that the masters' records are up to date, and these have not: %.2000s. "+
-		"Start them on their own disks, or run 'tern forget-store' on those that are gone for good%.600s", strings.Join(missing, ", "), strings.Join(why, ""))
+		"Start them on their own disks. Or run 'tern forget-store' on those that are gone for good, and 'tern forget-disk' on those that run on a new disk%.600s",
+		strings.Join(missing, ", "), strings.Join(why, ""))
 }

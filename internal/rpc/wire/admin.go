@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -17,29 +18,31 @@ import (
 // Calls to the leading master; the others say errs.NotServing. Each returns
 // when its work is done and every later read or write will see it.
 const (
-	CreateTable  = rpc.Method[CreateTableRequest, schema.Table]("create-table")
-	AlterTable   = rpc.Method[AlterTableRequest, schema.Table]("alter-table")
-	DropTable    = rpc.Method[TableName, rpc.None]("drop-table")
-	ListTables   = rpc.Method[rpc.None, []schema.Table]("list-tables")
-	DropTicket   = rpc.Method[TableName, ids.Ticket]("drop-ticket")
-	DropRows     = rpc.Method[DropRowsRequest, DropRowsReply]("drop-rows")
-	LastDrop     = rpc.Method[TableName, ids.Ticket]("last-drop")          // The highest ticket that any of its tablets has.
-	CancelDrops  = rpc.Method[DropRowsRequest, rpc.None]("call-off-drops") // Those up to Ticket, in Range.
-	Flush        = rpc.Method[TableName, rpc.None]("flush")
-	Compact      = rpc.Method[TableName, rpc.None]("compact")
-	Split        = rpc.Method[TabletRequest, rpc.None]("split")
-	Move         = rpc.Method[TabletRequest, rpc.None]("move")
-	Merge        = rpc.Method[TabletRequest, rpc.None]("merge")
-	Check        = rpc.Method[rpc.None, CheckReply]("check")
-	GetSettings  = rpc.Method[rpc.None, Settings]("get-settings")
-	SetSettings  = rpc.Method[Settings, rpc.None]("set-settings") // Servers follow within a second.
-	ForgetStore  = rpc.Method[NodeName, rpc.None]("forget-store")
-	ForgetDisk   = rpc.Method[NodeName, rpc.None]("forget-disk")
-	Drain        = rpc.Method[DrainRequest, Drainage]("drain") // Returns at once.
-	RemoveMaster = rpc.Method[NodeName, rpc.None]("remove-master")
-	AcceptLoss   = rpc.Method[NodeName, rpc.None]("accept-loss")
-	ConfirmTime  = rpc.Method[ConfirmTimeRequest, Overdue]("confirm-time")
-	GetStatus    = rpc.Method[rpc.None, Status]("status")
+	CreateTable = rpc.Method[CreateTableRequest, schema.Table]("create-table")
+	AlterTable  = rpc.Method[AlterTableRequest, schema.Table]("alter-table")
+	DropTable   = rpc.Method[TableName, rpc.None]("drop-table")
+	ListTables  = rpc.Method[rpc.None, []schema.Table]("list-tables")
+	DropTicket  = rpc.Method[TableName, ids.Ticket]("drop-ticket")
+	DropRows    = rpc.Method[DropRowsRequest, DropRowsReply]("drop-rows")
+	LastDrop    = rpc.Method[TableName, ids.Ticket]("last-drop")          // The highest ticket that any of its tablets has.
+	CancelDrops = rpc.Method[DropRowsRequest, rpc.None]("call-off-drops") // Those up to Ticket, in Range.
+	Flush       = rpc.Method[TableName, rpc.None]("flush")
+	Compact     = rpc.Method[TableName, rpc.None]("compact")
+	Split       = rpc.Method[TabletRequest, rpc.None]("split")
+	Move        = rpc.Method[TabletRequest, rpc.None]("move")
+	Merge       = rpc.Method[TabletRequest, rpc.None]("merge")
+	Check       = rpc.Method[rpc.None, CheckReply]("check")
+	GetSettings = rpc.Method[rpc.None, Settings]("get-settings")
+	SetSettings = rpc.Method[Settings, rpc.None]("set-settings") // Servers follow within a second.
+	// ChangeSettings leaves the other settings alone, and returns all as they are afterwards.
+	ChangeSettings = rpc.Method[SettingsChange, Settings]("change-settings")
+	ForgetStore    = rpc.Method[NodeName, rpc.None]("forget-store")
+	ForgetDisk     = rpc.Method[NodeName, rpc.None]("forget-disk")
+	Drain          = rpc.Method[DrainRequest, Drainage]("drain") // Returns at once.
+	RemoveMaster   = rpc.Method[NodeName, rpc.None]("remove-master")
+	AcceptLoss     = rpc.Method[NodeName, rpc.None]("accept-loss")
+	ConfirmTime    = rpc.Method[ConfirmTimeRequest, Overdue]("confirm-time")
+	GetStatus      = rpc.Method[rpc.None, Status]("status")
 	// GetStatusBeforeStop is the same call with the name of a node, for tern safe-to-stop.
 	GetStatusBeforeStop = rpc.Method[NodeName, Status](GetStatus)
 
@@ -166,6 +169,27 @@ func DefaultSettings() Settings {
 	return Settings{Automatic: true, TabletBytes: 1 << 30, MergeAfter: 5 * time.Minute, Pushback: true}
 }
 
+// SettingsChange has a new value for each of the Settings that is to change, and nil for the others.
+type SettingsChange struct {
+	Automatic           *bool
+	TabletBytes         *int64
+	MergeAfter          *time.Duration
+	CompactionBytesPerS *int64
+	Pushback            *bool
+	TrustNTP            *bool
+}
+
+// Changed returns s with a change.
+func (s Settings) Changed(c SettingsChange) Settings {
+	s.Automatic = *cmp.Or(c.Automatic, &s.Automatic)
+	s.TabletBytes = *cmp.Or(c.TabletBytes, &s.TabletBytes)
+	s.MergeAfter = *cmp.Or(c.MergeAfter, &s.MergeAfter)
+	s.CompactionBytesPerS = *cmp.Or(c.CompactionBytesPerS, &s.CompactionBytesPerS)
+	s.Pushback = *cmp.Or(c.Pushback, &s.Pushback)
+	s.TrustNTP = *cmp.Or(c.TrustNTP, &s.TrustNTP)
+	return s
+}
+
 // NodeName names a node.
 type NodeName struct{ Name string }
 
@@ -173,6 +197,7 @@ type NodeName struct{ Name string }
 type DrainRequest struct {
 	Name   string
 	Cancel bool // Instead, put the node to use again.
+	Follow bool // Instead, change nothing, and fail unless the node is being drained.
 }
 
 // Drainage is what is left on a node that is being drained.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/terntables/tern/internal/rpc"
@@ -45,6 +46,22 @@ func DefaultOffsiteSettings() OffsiteSettings {
 type StartOffsiteRequest struct {
 	URL      string
 	Settings OffsiteSettings
+	// Change, unless it is nil, applies to the settings that the cluster has, if it has any. Settings is then ignored.
+	Change *OffsiteChange `json:",omitzero"`
+}
+
+// OffsiteChange has a new value for each of the OffsiteSettings that is to change, and nil for the others.
+type OffsiteChange struct {
+	Every, History *time.Duration
+	Daily          *int
+	BytesPerS      *int64
+}
+
+// Changed returns s with a change.
+func (s OffsiteSettings) Changed(c OffsiteChange) OffsiteSettings {
+	s.Every, s.History = *cmp.Or(c.Every, &s.Every), *cmp.Or(c.History, &s.History)
+	s.Daily, s.BytesPerS = *cmp.Or(c.Daily, &s.Daily), *cmp.Or(c.BytesPerS, &s.BytesPerS)
+	return s
 }
 
 // RestoreFromPointRequest makes the table Name of what Table was in the last point that ended before a time, in microseconds.

@@ -1,11 +1,12 @@
 package files
 
-// A recovery with an accepted loss goes by the copies of the masters' records that three storage nodes
-// save. So those must have a change before it is acknowledged, and before a file goes that they still name.
+// A recovery with an accepted loss goes by the copies of the masters' records that storage nodes
+// save. So two of those must have a change before it is acknowledged, and before a file goes that they still name.
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -16,76 +17,121 @@ import (
 	"github.com/terntables/tern/internal/storage/storerpc"
 )
 
-// The copies guard against the loss of all masters' disks. Their own nodes' troubles must not stop the cluster, so the waits end.
-// A change is then acknowledged all the same, but nothing is deleted.
 const (
-	// saveTimeout is how long a change waits for a second copy. That is many times what a save takes, unless the cluster has hundreds of nodes.
-	saveTimeout = 500 * time.Millisecond
-	// saveLimit ends every wait. It is more than a node ever rests between two saves.
+	// saveHedge is how long a change waits before it asks one more node. That is many times what a save takes, unless the cluster has hundreds of nodes.
+	saveHedge = 500 * time.Millisecond
+	// saveLimit ends every wait, with an error. It is more than a node ever rests between two saves.
 	saveLimit = 12 * time.Second
+	// maxSaving bounds the calls in flight. Each node that stands in reads all the records.
+	maxSaving = registry.Copies + registry.Quorum
 )
 
-// AwaitSaved has the copies saved at once. It waits for one of them to have a stamp, and a little for a second.
-func (c *Client) AwaitSaved(ctx context.Context, stamp timeline.Position) {
-	_ = c.awaitSaved(ctx, stamp, true)
+// AwaitSaved has the copies saved at once. It fails with errs.NotServing unless those in two failure domains have a stamp.
+// Other nodes stand in for the usual three if those are down, failing or slow.
+func (c *Client) AwaitSaved(ctx context.Context, stamp timeline.Position) error {
+	usual, others := c.View().savers()
+	if len(usual) == 0 {
+		return nil
+	}
+	if err := c.awaitCopies(ctx, stamp, true, registry.Quorum, slices.Concat(usual, others)); err != nil {
+		return errs.New(errs.NotServing, "storage nodes in two failure domains must save a copy of the masters' records: %s", err.Error())
+	}
+	return nil
 }
 
 // BeforeDelete comes between the change to the records that frees files, and their deletion.
-// It fails unless two copies, or all that are not lost, have that change: a recovery from the older ones would need those files.
+// It fails unless two copies have that change: a recovery from the older ones would need those files.
+// No node remembers this stamp, so a recovery would not know to look beyond the usual three. Others stand in only for those that are lost.
 func (c *Client) BeforeDelete(ctx context.Context) error {
 	stamp, err := c.registry.Stamp(ctx)
-	if err == nil && stamp.Timeline != 0 {
-		err = c.awaitSaved(ctx, stamp, false)
+	usual, others := c.View().savers()
+	if err != nil || stamp.Timeline == 0 || len(usual) == 0 {
+		return err
 	}
-	return err
+	var nodes []*Node
+	for _, n := range slices.Concat(usual, slices.DeleteFunc(others, silent)) {
+		sameDomain := func(other *Node) bool { return other.Domain == n.Domain }
+		if len(nodes) < registry.Copies && !n.Lost() && !slices.ContainsFunc(nodes, sameDomain) {
+			nodes = append(nodes, n)
+		}
+	}
+	// One is enough if no other domain is left, which may be for want of the very room that deletes would make.
+	if err := c.awaitCopies(ctx, stamp, false, min(registry.Quorum, len(nodes)), nodes); err != nil {
+		return errs.New(errs.Busy, "no file is deleted until two of the storage nodes %s, %s and %s have saved a copy of the masters' records: %s",
+			usual[0].Name, usual[1].Name, usual[2].Name, err.Error())
+	}
+	return nil
 }
 
-func (c *Client) awaitSaved(ctx context.Context, stamp timeline.Position, now bool) error {
-	volume, ok := c.View().Volume(snapshot.SavingVolume)
+func silent(n *Node) bool { return !n.Answering() }
+
+// savers returns the nodes that always save a copy, and the members of other volumes. Every caller has those in the same order, so few ever stand in.
+func (v *View) savers() (usual, others []*Node) {
+	saving, ok := v.Volume(snapshot.SavingVolume)
 	if !ok {
-		return nil
+		return nil, nil
 	}
+	listed := map[*Node]bool{}
+	for _, volume := range v.Volumes {
+		for _, n := range volume.Nodes {
+			if !listed[n] && !slices.Contains(saving.Nodes[:], n) {
+				listed[n], others = true, append(others, n)
+			}
+		}
+	}
+	return saving.Nodes[:], others
+}
+
+// awaitCopies returns once nodes in so many failure domains have saved a stamp. It asks the first three that answer,
+// and one more after each failure and each saveHedge.
+func (c *Client) awaitCopies(ctx context.Context, stamp timeline.Position, now bool, wanted int, nodes []*Node) error {
 	calling, cancel := context.WithTimeout(rpc.Rare(c.ctx), saveLimit)
 	defer func() { time.AfterFunc(vouchLinger, cancel) }()
-	answers, asked, left := make(chan error, len(volume.Nodes)), 0, 0
-	for _, n := range volume.Nodes {
-		if !n.Lost() {
-			left++
-		}
-		if n.Answering() {
-			asked++
-			go func() {
-				_, err := storerpc.AwaitSaved.Call(calling, c.pool, n.Addr, &storerpc.AwaitSavedRequest{To: n.To, Stamp: stamp, Now: now})
-				answers <- err
-			}()
-		}
+	type answer struct {
+		node *Node
+		err  error
 	}
-	var impatient <-chan time.Time
-	if now {
-		impatient = time.After(saveTimeout)
+	nodes = slices.DeleteFunc(nodes, func(n *Node) bool { return !n.Running() })
+	slices.SortStableFunc(nodes, func(a, b *Node) int { return a.reluctance() - b.reluctance() })
+	answers, asked := make(chan answer, len(nodes)), 0
+	saved, failure := map[string]bool{}, errSaverAway
+	askNext := func() {
+		i := slices.IndexFunc(nodes, func(n *Node) bool { return !saved[n.Domain] })
+		if i < 0 || asked == maxSaving {
+			return
+		}
+		n := nodes[i]
+		nodes, asked = nodes[i+1:], asked+1
+		go func() {
+			_, err := storerpc.AwaitSaved.Call(calling, c.pool, n.Addr, &storerpc.AwaitSavedRequest{To: n.To, Stamp: stamp, Now: now})
+			answers <- answer{n, err}
+		}()
 	}
-	saved, failure := 0, errSaverAway
-	for wanted := registry.Quorum; asked > 0 && saved < wanted; {
-		select {
-		case err := <-answers:
-			asked--
-			if err == nil {
-				saved++
-			} else {
-				failure = err
+	for range registry.Copies {
+		askNext()
+	}
+	hedge := time.NewTicker(saveHedge)
+	defer hedge.Stop()
+	for len(saved) < wanted {
+		if asked == 0 {
+			if askNext(); asked == 0 {
+				return failure
 			}
-		case <-impatient:
-			wanted = 1
+		}
+		select {
+		case a := <-answers:
+			if asked--; a.err == nil {
+				saved[a.node.Domain] = true
+				continue
+			}
+			failure = a.err
+		case <-hedge.C:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		askNext()
 	}
-	// No recovery waits for a node that is lost. And none may be able to take its place, for want of the very room that deletes would make.
-	if saved >= min(registry.Quorum, left) {
-		return nil
-	}
-	return errs.New(errs.Busy, "no file is deleted until two of the storage nodes %s, %s and %s have saved a copy of the masters' records: %s",
-		volume.Nodes[0].Name, volume.Nodes[1].Name, volume.Nodes[2].Name, failure.Error())
+	return nil
 }
 
 var errSaverAway = errors.New("not all of them answer")

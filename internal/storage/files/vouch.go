@@ -139,12 +139,12 @@ func (c *Client) Anchor(ctx context.Context) error {
 	if err != nil || stamp.Timeline == 0 {
 		return err
 	}
-	defer c.AwaitSaved(ctx, stamp)
 	err = c.askVouchers(ctx, RememberTimeout, func(ctx context.Context, n *Node) error { return n.Remember(rpc.Rare(ctx), stamp) })
 	if err != nil {
 		c.anchorFailed.Store(true)
+		return err
 	}
-	return err
+	return c.AwaitSaved(ctx, stamp)
 }
 
 // maxAnchoredTables bounds what a node remembers. To forget a table costs one more Anchor.

@@ -22,7 +22,7 @@ const firstCatchUpWait = 250 * time.Millisecond
 
 // beginCatchingUp is called once the folder's identity is settled, and before the node registers.
 func (s *store) beginCatchingUp(ctx context.Context, before registry.Store) {
-	unconfirmed := before.Run != 0 && s.self.Disk != before.ConfirmedDisk()
+	unconfirmed := before.Run != 0 && s.self.Disk != before.ConfirmedDisk() && !before.NextMeant
 	s.behind.Store(unconfirmed && (before.Behind || before.Disk != s.self.Disk))
 	if unconfirmed && s.Replaceable {
 		if err := s.checkReplaces(before); err != nil {

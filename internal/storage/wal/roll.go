@@ -386,7 +386,9 @@ func (w *Writer) anchorRoll(roll *registry.Roll, old, l *activeSegment) error {
 		return err
 	}
 	if old == nil { // A recovery finds later segments by itself, but only of a log that it knows.
-		w.config.Files.AwaitSaved(w.ctx, stamp)
+		if err := backoff.Until(w.ctx, func() error { return w.config.Files.AwaitSaved(w.ctx, stamp) }); err != nil {
+			return err
+		}
 	} else if l.record.LeavesOut() {
 		w.relieveWitnesses(old, l, stamp)
 	}

@@ -35,8 +35,7 @@ type run struct {
 	share, gets             float64
 	calm, seconds, released float64
 
-	rig      *scenario.Rig
-	settings tern.Settings // As they were found.
+	rig *scenario.Rig
 
 	mergedAtStart       int64
 	needed              float64 // Bytes of compaction a second, on all servers.
@@ -96,8 +95,8 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 		shape = fleet.Scattered{Tidy: tidy}
 	}
 	r.traffic.Open(rig, table, tidy.Fleet, shape)
-	err := rig.WithSettings(ctx, func(found tern.Settings) error {
-		r.rig, r.settings = rig, found
+	err := rig.WithSettings(ctx, func(tern.Settings) error {
+		r.rig = rig
 		return rig.WithTable(ctx, table, shape.Cuts(r.traffic.Tablets), r.fill, r.runCalm, r.runHeld, r.runReleased, r.traffic.ReadBackChatty)
 	})
 	if err != nil {
@@ -107,9 +106,8 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 }
 
 func (r *run) limitCompaction(ctx context.Context, bytesPerS int64) error {
-	s := r.settings
-	s.Pushback, s.CompactionBytesPerS = r.pushback, bytesPerS
-	return r.rig.Client.SetSettings(ctx, &s)
+	_, err := r.rig.Client.ChangeSettings(ctx, tern.SettingsChange{Pushback: &r.pushback, CompactionBytesPerS: &bytesPerS})
+	return err
 }
 
 func (r *run) fill(ctx context.Context) error {

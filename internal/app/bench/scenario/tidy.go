@@ -32,7 +32,7 @@ func (r *Rig) WithTable(ctx context.Context, name string, cuts [][]byte, phases 
 	return errors.Join(err, r.Tidy(ctx, "dropping table "+name, func(ctx context.Context) error { return r.Client.DropTable(ctx, name) }))
 }
 
-// WithSettings shows job the cluster's settings, which it may change. On a cluster
+// WithSettings shows job the cluster's settings, of which it may change Automatic, Pushback and the compaction rate. On a cluster
 // that was given, it then restores them.
 func (r *Rig) WithSettings(ctx context.Context, job func(found tern.Settings) error) error {
 	found, err := r.Client.Settings(ctx)
@@ -40,17 +40,17 @@ func (r *Rig) WithSettings(ctx context.Context, job func(found tern.Settings) er
 		return err
 	}
 	err = job(*found)
-	return errors.Join(err, r.Tidy(ctx, "restoring the settings", func(ctx context.Context) error { return r.Client.SetSettings(ctx, found) }))
+	return errors.Join(err, r.Tidy(ctx, "restoring the settings", func(ctx context.Context) error {
+		_, err := r.Client.ChangeSettings(ctx,
+			tern.SettingsChange{Automatic: &found.Automatic, Pushback: &found.Pushback, CompactionBytesPerS: &found.CompactionBytesPerS})
+		return err
+	}))
 }
 
 // PinTablets keeps tablets from splitting, moving and merging by themselves.
 func (r *Rig) PinTablets(ctx context.Context) error {
-	settings, err := r.Client.Settings(ctx)
-	if err != nil {
-		return err
-	}
-	settings.Automatic = false
-	return r.Client.SetSettings(ctx, settings)
+	_, err := r.Client.ChangeSettings(ctx, tern.SettingsChange{Automatic: new(false)})
+	return err
 }
 
 // Tidy undoes something on a cluster that was given, even if ctx has ended.
