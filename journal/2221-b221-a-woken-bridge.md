@@ -24,3 +24,4 @@ The free-running lanes and the stage that settled their batches became rounds, s
 ## Cost
 
 A busy bridge makes about ten more commits, or reads of its record, in a second. A Kafka bridge writes nothing while its group's coordinator is down. An MQTT bridge whose token may only write needs an upgraded cluster.
+With broker, cluster and bridge on four shared cores, two runs each, a backlog from Kafka went at 319,000 to 346,000 messages a second, against 292,000 to 319,000 before. From mosquitto it was 110,000 to 142,000, against about 170,000.

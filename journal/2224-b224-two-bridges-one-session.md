@@ -13,9 +13,11 @@ A bridge gave way only if the broker said why it had closed the connection, and 
 A bridge looks at the session's holder before it connects again, and exits if that has changed. [The fence](2221-b221-a-woken-bridge.md) stops its writes.
 Bridges of different brokers may have one name and even one address, such as localhost. So one whose connection still answers goes on.
 
+The first version did not count its routine pings, and so took an old answer for a new one. A bridge that had run for 10 s then passed the fence. Minutes of random faults, with corrections in the stream, showed it where the short cases had not.
+
 ## Test
 
-`ingest.TestBugOfTwoBridgesWithOneSessionTheEarlierExits`, and `ingest.TestBridgesOfTwoBrokersWithTheSameFlagsBothRun` for the other case.
+`ingest.TestBugOfTwoBridgesWithOneSessionTheEarlierExits`, and `ingest.TestBridgesOfTwoBrokersWithTheSameFlagsBothRun` for the other case. `mqtt.TestAnAnswerToAnEarlierPingProvesNothing` has that mistake.
 
 ## Cost
 

@@ -62,7 +62,7 @@ type Source struct {
 	errorLog rate.Sometimes
 }
 
-// Open returns once a broker has answered.
+// Open returns once a broker has answered, and the bridge has looked for rivals.
 func Open(ctx context.Context, o Options) (*Source, error) {
 	s := &Source{Options: o, errorLog: rate.Sometimes{Interval: 10 * time.Second}}
 	s.life, s.stop = context.WithCancel(context.WithoutCancel(ctx))
@@ -82,6 +82,10 @@ func Open(ctx context.Context, o Options) (*Source, error) {
 		s.stop()
 		s.Close()
 		return nil, fmt.Errorf("cannot use Kafka at %s: %w", strings.Join(o.Brokers, ","), why)
+	}
+	if err := s.member.Load().awaitLook(ctx); err != nil {
+		s.Close()
+		return nil, err
 	}
 	if s.up.Store(true); o.Group != "" {
 		go s.watchLag(s.life)

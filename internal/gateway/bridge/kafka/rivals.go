@@ -8,6 +8,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/terntables/tern/internal/base/backoff"
 )
 
 // A rival is a bridge that reads the same topic in the same default group, and makes other cells of its messages.
@@ -33,6 +35,21 @@ func (m *member) lookForRivals(ctx context.Context, client *kgo.Client, _ map[st
 		}
 	}
 	m.hasLooked.Store(groups[m.Group].State == "Stable")
+}
+
+// awaitLook waits for lookForRivals while ctx lasts, so that of two bridges that are started in turn the second gives way.
+func (m *member) awaitLook(ctx context.Context) error {
+	if m.Group == "" || m.Layout == "" {
+		return nil
+	}
+	joins := m.checkTopics(ctx, m.Topics) == nil
+	for pause := new(backoff.Backoff); joins && !m.hasLooked.Load() && m.fit.Err() == nil; {
+		joins = pause.Wait(ctx) == nil
+	}
+	if errors.Is(context.Cause(m.fit), errRival) {
+		return errRival
+	}
+	return nil
 }
 
 // isRivals reports whether an offset is that of a rival, which may be down. A bridge whose mapping has been mended keeps its dead letters.

@@ -67,7 +67,13 @@ func (n *numbering) distinct(id uint16) uint16 {
 	return id
 }
 
-// ping returns what pongs will be once the broker has answered.
+func (c *conn) keepPinging(ctx context.Context) {
+	for backoff.Sleep(ctx, c.pingEvery) == nil {
+		c.ping()
+	}
+}
+
+// ping returns what pongs will be once the broker has answered. Answers have no numbers, so every ping must be counted here.
 func (c *conn) ping() int64 {
 	defer c.send(&packets.Pingreq{})
 	return c.pings.Add(1)
@@ -146,11 +152,7 @@ func (s *Source) serve(ctx context.Context) error {
 	s.subscribe(c)
 	pinging, stopPinging := context.WithCancel(ctx)
 	defer stopPinging()
-	go func() {
-		for backoff.Sleep(pinging, c.pingEvery) == nil {
-			c.send(&packets.Pingreq{})
-		}
-	}()
+	go c.keepPinging(pinging)
 	if !resumed && s.wasSubscribed && s.Session != nil {
 		s.Log.Error("the broker has forgotten the bridge's session, and so any messages that it had queued: turn its persistence on")
 	} else if s.Session != nil {
