@@ -694,3 +694,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2236](2236-b236-refused-forget-store-acted.md) B236: A refused forget-store acted all the same
 - [2281](2281-b281-waiting-masters-refused-forget-disk.md) B281: Masters that waited over new disks refused forget-disk
 - [2312](2312-b312-two-drains.md) B312: Two drains at once were both accepted
+- [2263](2263-b263-requests-swelled-before-rights.md) B263: requests swelled to gigabytes before rights were judged
+- [2264](2264-b264-errors-quoted-long-names.md) B264: an error quoted a whole long name
+- [2265](2265-b265-http-reads-took-memory.md) B265: one HTTP read took a server past its memory
+- [2268](2268-b268-long-instance-names.md) B268: long instance names filled the room for all tables' definitions
+- [2316](2316-b316-joined-binary-header.md) B316: a binary header with joined values was refused

@@ -57,7 +57,7 @@ func TestAPackedFieldThatComesAsAListIsRefused(t *testing.T) {
 	for name, err := range map[string]error{
 		"shares":   r.sendRaw(at.Owner.Addr, string(wire.RelayWrite), shared),
 		"outcomes": r.sendRaw(at.Owner.Addr, string(wire.RelayOutcomes), shared),
-		"cuts":     r.sendRaw(r.Masters[0].Addr, string(wire.CreateTable), r.asLists(wire.CreateTableRequest{Name: "u", Cuts: cuts(3, 1)})),
+		"cuts":     r.sendRaw(r.Masters[0].Addr, string(wire.CreateTable), r.asLists(map[string]any{"Name": "u", "Cuts": cuts(3, 1)})),
 	} {
 		if !errs.Is(err, errs.Invalid) {
 			t.Errorf("%s: got %v", name, err)

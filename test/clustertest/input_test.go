@@ -246,7 +246,7 @@ func (r *rig) samples() map[string]any {
 		string(wire.GetDirectory): rpc.None{}, string(wire.ListTables): rpc.None{}, string(wire.GetStatus): rpc.None{}, string(wire.Check): rpc.None{},
 		string(wire.Describe): name, string(wire.Flush): name, string(wire.Compact): name, string(wire.DropTable): wire.TableName{Name: "other"},
 		string(wire.Split): one, string(wire.Move): one, string(wire.Merge): one,
-		string(wire.CreateTable):    wire.CreateTableRequest{Name: "other", Families: changes, Cuts: cuts(3, 1)},
+		string(wire.CreateTable):    wire.CreateTableRequest{Name: "other", Families: changes, Cuts: wire.Cuts{}.Append(cuts(3, 1)...)},
 		string(wire.AlterTable):     wire.AlterTableRequest{Name: "target", Changes: changes},
 		string(wire.DropRows):       wire.DropRowsRequest{Name: "target", Range: keys.Single(key(1))},
 		string(wire.Locate):         wire.LocateRequest{Table: at.Table, Key: key(1), Before: true, Ahead: 2},

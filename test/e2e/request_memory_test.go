@@ -232,7 +232,7 @@ func TestBugCreateTableSwellsMaster(t *testing.T) {
 		request.Families = append(request.Families, schema.Change{Op: schema.Create, Family: fmt.Sprint("f", i), Rule: rule, Type: make([]byte, 500)})
 	}
 	for i := range 40_000 {
-		request.Cuts = append(request.Cuts, []byte{byte(i >> 8), byte(i)})
+		request.Cuts = request.Cuts.Append([]byte{byte(i >> 8), byte(i)})
 	}
 	swellWith(r, master, 1, len(codec.Marshal(request)), func(ctx context.Context) error {
 		_, err := wire.CreateTable.Call(ctx, pool, master.Addr, request)
@@ -264,7 +264,7 @@ func TestBugAlterTableSwellsServer(t *testing.T) {
 	testkit.Slow(t)
 	r, server := swellRig(t)
 	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: []string{"theirs"}}))
-	_, err := wire.CreateTable.Call(r.ctx, pool, master.Addr, &wire.CreateTableRequest{Name: "theirs", Cuts: swellCuts(20_000)})
+	_, err := wire.CreateTable.Call(r.ctx, pool, master.Addr, &wire.CreateTableRequest{Name: "theirs", Cuts: wire.Cuts{}.Append(swellCuts(20_000)...)})
 	r.must(err)
 	request := &wire.AlterTableRequest{Name: "theirs", Changes: swellFamilies()}
 	swellWith(r, server, 1, len(codec.Marshal(request)), func(ctx context.Context) error {
@@ -282,7 +282,7 @@ func TestBugManyTablesWithLargeFamiliesSwellNodes(t *testing.T) {
 	r, server := swellRig(t)
 	names := []string{"theirs-0", "theirs-1", "theirs-2", "theirs-3"}
 	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: names}))
-	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: swellCuts(2000)}
+	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: wire.Cuts{}.Append(swellCuts(2000)...)}
 	for _, request.Name = range names {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*timeout) // A busy machine can need that for one.
 		defer cancel()
@@ -304,7 +304,7 @@ func TestBugAssigningLargeRowsSwellsMaster(t *testing.T) {
 	testkit.Slow(t)
 	r := newRig(struct{ testing.TB }{t}, local.Options{Secure: true, Servers: 4, ServerArgs: []string{"--buffer-bytes=64MiB", "--cache-bytes=64MiB"}})
 	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: []string{"*"}}))
-	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: swellCuts(2000)}
+	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: wire.Cuts{}.Append(swellCuts(2000)...)}
 	var tables atomic.Int64
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute) // Each must be made, however busy the machine.
 	defer cancel()
@@ -321,7 +321,7 @@ func TestBugManyCallsToCreateTablesSwellMaster(t *testing.T) {
 	testkit.Slow(t)
 	r, _ := swellRig(t)
 	master, pool := r.node("master-1"), r.poolOf(r.token("team", api.Grants{Admin: []string{"*"}}))
-	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: swellCuts(140)}
+	request := wire.CreateTableRequest{Families: swellFamilies(), Cuts: wire.Cuts{}.Append(swellCuts(140)...)}
 	var tables atomic.Int64
 	ctx, cancel := context.WithTimeout(r.ctx, 20*time.Second)
 	defer cancel()

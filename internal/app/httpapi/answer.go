@@ -3,11 +3,13 @@ package httpapi
 import (
 	"bytes"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
@@ -20,6 +22,8 @@ const (
 
 	// pieceBytes is how much of an answer is gathered before any is sent. A shorter one has a Content-Length, and a status that tells all.
 	pieceBytes = 128 << 10
+	// maxHeldBytes is how much of a row's text is held back, so that the row can be read again if its server fails.
+	maxHeldBytes = 32 << 20
 	// breakMark begins the last line of an answer that has broken off. Its quotation is never closed, so it is neither JSON nor CSV.
 	breakMark = `"tern: the answer broke off: `
 )
@@ -42,7 +46,7 @@ type piece [pieceBytes + 16<<10]byte
 
 var pieces = sync.Pool{New: func() any { return new(piece) }}
 
-// sendIfFull is called between lines.
+// sendIfFull is called between lines, or between the cells of a row that is too wide to hold.
 func (a *answer) sendIfFull() error {
 	if len(a.text) < pieceBytes {
 		return nil
@@ -95,13 +99,13 @@ func (a *answer) finish(err error) error {
 	return nil
 }
 
-// rowLines is a client.Sink that adds rows to an answer. A row is sent only once it is whole.
+// rowLines is a client.Sink that adds rows to an answer. A row is sent only once it is whole, unless it has over maxHeldBytes.
 type rowLines struct {
 	*answer
 	csv bool
 
 	open  []byte // The key of the row that is not known to be whole, or empty.
-	start int    // Where its text begins.
+	start int    // Where its text begins. Negative if some of that has been sent.
 }
 
 // Cells implements client.Sink.
@@ -120,10 +124,19 @@ func (l *rowLines) Cells(s block.Span) error {
 		if err := l.memory.Fit(len(l.text)+escapedBytes*c.Size(), 2); err != nil { // Twice, while it grows.
 			return err
 		}
+		if c.Size() > pieceBytes { // Or it would be copied many times as it grows.
+			l.text = slices.Grow(l.text, escapedBytes*c.Size()+pieceBytes)
+		}
 		if l.csv {
 			l.text = rowtext.AppendCellCSV(l.text, &c)
 		} else {
 			l.text = rowtext.AppendCellJSON(l.text, &c, first)
+		}
+		if len(l.text) >= maxHeldBytes || l.start < 0 {
+			l.start = -1
+			if err := l.sendIfFull(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -143,6 +156,11 @@ func (l *rowLines) Whole(*keys.Range) error {
 
 // Restart implements client.Sink.
 func (l *rowLines) Restart() error {
+	if len(l.open) == 0 {
+		return nil
+	} else if l.start < 0 {
+		return errs.New(errs.Precondition, "row %s is too wide to hold back, and its server failed after part of it was sent: ask again", keys.Quote(l.open))
+	}
 	l.text, l.open = l.text[:l.start], l.open[:0]
 	return nil
 }

@@ -156,24 +156,6 @@ func readCount(ctx context.Context, r *read) error {
 	return err
 }
 
-func readLatest(ctx context.Context, r *read) error {
-	prefixes, query := r.keys("prefix"), client.Query{Filter: r.filter()}
-	lines := &rowLines{answer: r.answer, csv: r.format(rowtext.CellHeader)}
-	if len(prefixes) == 0 {
-		r.fail("give a prefix, or several")
-	}
-	if err := r.check(ctx); err != nil {
-		return err
-	}
-	rows, err := r.client.Table(r.table).Latest(ctx, prefixes, query)
-	for i := 0; i < len(rows) && err == nil; i++ {
-		if err = lines.Cells(rows[i]); err == nil {
-			err = lines.Whole(nil)
-		}
-	}
-	return err
-}
-
 func readSeries(ctx context.Context, r *read) error {
 	query := client.Query{Ranges: keys.NewSet(r.rows())}
 	series := reduce.Series{Encoding: r.text("encoding"), Offset: r.number("offset"), Bucket: r.duration("bucket").Microseconds()}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
 )
 
 type fixedClock struct {
@@ -37,4 +40,25 @@ func TestAPieceOfCSVEndsWithAWholeValue(t *testing.T) {
 	a := answer{call: newCall(t.Context()), to: sent, contentType: csvType, streams: true, text: []byte(strings.Repeat(line, pieceBytes))}
 	testkit.Check(t, a.sendIfFull())
 	testkit.Equal(t, "the last line", sent.Body.String()[sent.Body.Len()-len(line):], line)
+}
+
+// B265.
+func TestOnlyARowThatIsTooWideToHoldIsSentInPieces(t *testing.T) {
+	var cells block.Block
+	cells.Add(&cell.Cell{Row: []byte("k"), Family: []byte("f"), Kind: cell.Put, Value: make([]byte, 1<<20)})
+	for n, held := range map[int]bool{2: true, 10: false} {
+		sent := httptest.NewRecorder()
+		lines := rowLines{answer: &answer{call: newCall(t.Context()), to: sent, contentType: jsonLinesType, streams: true}}
+		for range n {
+			testkit.Check(t, lines.Cells(block.Span{Block: &cells, To: 1}))
+		}
+		testkit.Equal(t, "all of the row is held back", sent.Body.Len() == 0, held)
+		testkit.Equal(t, "it can be read again", lines.Restart() == nil, held)
+		if !held {
+			testkit.Check(t, lines.finish(lines.Whole(nil)))
+			var row struct{ Cells []struct{} }
+			testkit.Check(t, json.Unmarshal(sent.Body.Bytes(), &row))
+			testkit.Equal(t, "its cells", len(row.Cells), n)
+		}
+	}
 }

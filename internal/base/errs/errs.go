@@ -65,9 +65,11 @@ func (e *Error) Error() string { return e.Message }
 func (e *Error) Unwrap() error { return e.cause }
 
 // New formats like fmt.Errorf. The kind given overrides that of a wrapped error.
+// The message is bounded, and so is the work of making it, whatever a client has sent for it to quote.
 func New(kind Kind, format string, args ...any) *Error {
+	shortenAll(args)
 	err := fmt.Errorf(format, args...)
-	return &Error{Kind: kind, Message: err.Error(), cause: errors.Unwrap(err)}
+	return &Error{Kind: kind, Message: shorten(err.Error()), cause: errors.Unwrap(err)}
 }
 
 // From returns err in the form that can be sent, or nil if err is nil.
@@ -75,7 +77,7 @@ func From(err error) *Error {
 	if err == nil {
 		return nil
 	}
-	out := &Error{Message: err.Error(), cause: err}
+	out := &Error{Message: shorten(err.Error()), cause: err}
 	if e, ok := errors.AsType[*Error](err); ok {
 		out.Kind, out.RetryAfter, out.Overdue, out.Place = e.Kind, e.RetryAfter, e.Overdue, e.Place
 	}

@@ -151,7 +151,7 @@ func (a *arrival) load(ctx context.Context) error {
 	// Half, so that an older master can still give the table its rules once the draft has split.
 	mostCuts := min(wire.MaxCuts, wire.MaxDefinitionBytes/2/len(codec.Marshal(a.Families)))
 	for _, request := range []*wire.CreateTableRequest{
-		{Name: a.draft, Families: a.changes(schema.Create), Cuts: fewEnough(a.Cuts, mostCuts, maxCutBytes), NoBloomFilters: a.NoBloomFilters},
+		{Name: a.draft, Families: a.changes(schema.Create), Cuts: wire.Cuts{}.Append(fewEnough(a.Cuts, mostCuts, maxCutBytes)...), NoBloomFilters: a.NoBloomFilters},
 		{Name: a.ledger, Families: []schema.Change{{Op: schema.Create, Family: doneFamily}}},
 	} {
 		if _, err := a.client.CreateTable(ctx, request); unless(errs.Exists, err) != nil {

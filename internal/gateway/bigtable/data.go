@@ -54,7 +54,9 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	if err != nil {
 		return err
 	}
-	q, err := translate.ToQuery(req)
+	checking, checked := admission.Checking(ctx, table.ID)
+	q, err := translate.ToQuery(checking, req)
+	checked()
 	if err != nil {
 		return err
 	}
@@ -192,7 +194,9 @@ func (s *dataServer) CheckAndMutateRow(
 	if err != nil {
 		return nil, err
 	}
-	predicate, err := translate.ToFilter(req.PredicateFilter)
+	checking, checked := admission.Checking(ctx, table.ID)
+	predicate, err := translate.ToFilter(checking, req.PredicateFilter)
+	checked()
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package tables
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -49,9 +50,13 @@ func (t *Manager) CreateTable(ctx context.Context, request *wire.CreateTableRequ
 		return nil, err
 	}
 	defer t.changing.Release(table.Name)
+	var cuts [][]byte
+	if err := request.Cuts.Each(func(cut []byte) { cuts = append(cuts, cut) }); err != nil {
+		return nil, err
+	}
 	record, err := t.begin(ctx, table)
 	if err == nil {
-		err = t.createRows(ctx, record.Table, request.Cuts)
+		err = t.createRows(ctx, record.Table, cuts)
 	}
 	if err == nil {
 		err = t.launch(ctx, record)
@@ -59,23 +64,22 @@ func (t *Manager) CreateTable(ctx context.Context, request *wire.CreateTableRequ
 	if err != nil {
 		return nil, lead.Halfway(err)
 	}
-	t.Log.Info("created a table", "event", "admin", "table", table.Name, "id", record.ID, "cuts", len(request.Cuts))
+	t.Log.Info("created a table", "event", "admin", "table", table.Name, "id", record.ID, "cuts", len(cuts))
 	return &record.Table, nil
 }
 
 func define(request *wire.CreateTableRequest) (schema.Table, error) {
-	if err := schema.CheckTableName(request.Name); err != nil {
+	if err := cmp.Or(schema.CheckTableName(request.Name), request.Instance.Check()); err != nil {
 		return schema.Table{}, err
 	}
-	for _, cut := range request.Cuts {
-		if err := schema.CheckRowKey(cut); err != nil {
-			return schema.Table{}, errs.New(errs.Invalid, "bad key to cut at: %w", err)
-		}
+	cuts := 0
+	if err := request.Cuts.Each(func([]byte) { cuts++ }); err != nil {
+		return schema.Table{}, err
 	}
 	table := schema.Table{Name: request.Name, Protected: request.Protected, NoBloomFilters: request.NoBloomFilters, TierAfter: request.TierAfter}
 	table.Instance, table.MaxBytes = request.Instance, request.MaxBytes
 	table, err := table.Alter(request.Families)
-	if each := len(codec.Marshal(table.Families)); err == nil && each*len(request.Cuts) > wire.MaxDefinitionBytes {
+	if each := len(codec.Marshal(table.Families)); err == nil && each*cuts > wire.MaxDefinitionBytes {
 		err = errs.New(errs.Invalid, "each tablet keeps the table's families, and these take %d bytes: make %d tablets or fewer", each, wire.MaxDefinitionBytes/each)
 	}
 	return table, err

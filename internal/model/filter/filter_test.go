@@ -195,11 +195,11 @@ func TestBadTreesAreInvalid(t *testing.T) {
 		"negative offset":   count(RowOffset, -1),
 		"zero limit":        count(ColumnLimit, 0),
 	} {
-		if err := Check(&tree); !errs.Is(err, errs.Invalid) {
+		if err := Check(t.Context(), &tree); !errs.Is(err, errs.Invalid) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
-	if err := Check(new(nested(MaxDepth))); err != nil {
+	if err := Check(t.Context(), new(nested(MaxDepth))); err != nil {
 		t.Errorf("the deepest tree allowed: %v", err)
 	}
 }

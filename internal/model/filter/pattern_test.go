@@ -48,7 +48,7 @@ func FuzzPatternAgreesWithGo(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, pattern, subject string) {
 		if len(pattern) > 900 || strings.Contains(pattern, `\C`) { // Go has no \C, and our brackets count towards its limit on depth.
-			_ = Check(new(text(ValueRegex, pattern)))
+			_ = Check(t.Context(), new(text(ValueRegex, pattern)))
 			return
 		}
 		subjects := []string{subject, pattern, ""}
@@ -166,14 +166,14 @@ func TestBugPatternSizeOverflow(t *testing.T) {
 				t.Errorf("a pattern of under 500 bytes panics: %v", crash)
 			}
 		}()
-		_ = Check(&Tree{Op: RowRegex, Text: []byte("(?:(?:" + pattern + "){0}" + strings.Repeat("b", 13) + "){16}")})
+		_ = Check(t.Context(), &Tree{Op: RowRegex, Text: []byte("(?:(?:" + pattern + "){0}" + strings.Repeat("b", 13) + "){16}")})
 	})
 	t.Run("to below zero", func(t *testing.T) {
 		huge := strings.Repeat("x{1000}", 3*maxInstructions/1000)
-		if Check(&Tree{Op: RowRegex, Text: []byte(huge)}) == nil {
+		if Check(t.Context(), &Tree{Op: RowRegex, Text: []byte(huge)}) == nil {
 			t.Fatal("a pattern of three times the limit is taken")
 		}
-		if Check(&Tree{Op: RowRegex, Text: []byte("(?:(?:(?:(?:" + pattern + "){0}){1000}){0}){1000}" + huge)}) == nil {
+		if Check(t.Context(), &Tree{Op: RowRegex, Text: []byte("(?:(?:(?:(?:" + pattern + "){0}){1000}){0}){1000}" + huge)}) == nil {
 			t.Error("a pattern that is too large is taken once something is put before it")
 		}
 	})

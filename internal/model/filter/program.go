@@ -50,7 +50,7 @@ type position struct {
 }
 
 // Compile checks t and returns a fresh program, or nil if t is nil. Its errors
-// are errs.Invalid, or the errs.Busy of the context's account, to which the program charges its memory.
+// are errs.Invalid, or the refusal of the context's account, to which the program charges its memory.
 //
 // A small tree can ask for hours of work on one span. Within some milliseconds of the end of
 // ctx the program stops, and fails with the context's error.
@@ -65,7 +65,7 @@ func Compile(ctx context.Context, t *Tree) (_ *Program, err error) {
 	if err == nil {
 		root, err = c.compile(t)
 	}
-	if errs.Is(err, errs.Busy) {
+	if errs.KindOf(err).Refused() {
 		return nil, err
 	} else if err != nil {
 		return nil, errs.New(errs.Invalid, "bad filter: %w", err)
@@ -85,9 +85,9 @@ func confine(err *error) {
 	}
 }
 
-// Check returns the error that Compile would.
-func Check(t *Tree) error {
-	_, err := Compile(context.Background(), t)
+// Check returns the error that Compile would, and takes as much memory.
+func Check(ctx context.Context, t *Tree) error {
+	_, err := Compile(ctx, t)
 	return err
 }
 

@@ -8,6 +8,17 @@ import "github.com/terntables/tern/internal/base/errs"
 // the empty Instance, is shown by every instance. A caller that names none, as the native client does, sees them all.
 type Instance string
 
+// MaxInstanceBytes bounds the name of an instance, which is stored and listed with each table and backup. Google's are far shorter.
+const MaxInstanceBytes = 512
+
+// Check refuses a name that is too long to be stored.
+func (i Instance) Check() error {
+	if len(i) > MaxInstanceBytes {
+		return errs.New(errs.Invalid, "the instance name %.64q has %d bytes, and the limit is %d", i, len(i), MaxInstanceBytes)
+	}
+	return nil
+}
+
 // Shows reports whether a caller who names i may use what belongs to owner.
 func (i Instance) Shows(owner Instance) bool { return i == "" || owner == "" || i == owner }
 

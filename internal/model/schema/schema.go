@@ -113,10 +113,18 @@ type Change struct {
 // maxChanges is enough to drop every family, make it again and change it. The time that they take is quadratic.
 const maxChanges = 10 * MaxFamilies
 
+// CheckChangeCount refuses more changes than one call may make.
+func CheckChangeCount(n int) error {
+	if n > maxChanges {
+		return errs.New(errs.Invalid, "there are %d changes to families: make %d or fewer at once", n, maxChanges)
+	}
+	return nil
+}
+
 // Alter returns the next version of t, with all the changes made in order.
 func (t Table) Alter(changes []Change) (Table, error) {
-	if len(changes) > maxChanges {
-		return Table{}, errs.New(errs.Invalid, "there are %d changes to families: make %d or fewer at once", len(changes), maxChanges)
+	if err := CheckChangeCount(len(changes)); err != nil {
+		return Table{}, err
 	}
 	t.Version++
 	t.Families = slices.Clone(t.Families)
@@ -154,7 +162,7 @@ func (t Table) checkTiering() error {
 
 func (t *Table) apply(c Change) error {
 	if !familyName.MatchString(c.Family) {
-		return errs.New(errs.Invalid, "bad family name %q: use 1 to 64 letters, digits, '_', '-' or '.'", c.Family)
+		return errs.New(errs.Invalid, "bad family name %.128q: use 1 to 64 letters, digits, '_', '-' or '.'", c.Family)
 	}
 	if err := c.Rule.check(0); err != nil {
 		return errs.New(errs.Invalid, "bad expiry rule for family %q: %w", c.Family, err)

@@ -1,13 +1,11 @@
 package wire
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"time"
 
-	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
@@ -72,28 +70,30 @@ const MaxDefinitionBytes = 256 << 20
 
 // Cuts travel as one byte string, each after its length, since there may be more
 // of them than a message may have elements.
-type Cuts [][]byte
+// They stay packed until their table is being made, since a list of them can take 24 times as much.
+type Cuts []byte
 
-// MarshalBinary implements encoding.BinaryMarshaler.
-func (c Cuts) MarshalBinary() (data []byte, _ error) {
-	for _, cut := range c {
-		data = append(binary.AppendUvarint(data, uint64(len(cut))), cut...)
+// Append adds keys, like the built-in function.
+func (c Cuts) Append(cuts ...[]byte) Cuts {
+	for _, cut := range cuts {
+		c = append(binary.AppendUvarint(c, uint64(len(cut))), cut...)
 	}
-	return data, nil
+	return c
 }
 
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (c *Cuts) UnmarshalCBOR(data []byte) error { return codec.Unpack(data, c) }
-
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (c *Cuts) UnmarshalBinary(data []byte) error {
-	for data = bytes.Clone(data); len(data) > 0; {
-		size, n := binary.Uvarint(data)
-		if n <= 0 || size > uint64(len(data)-n) || len(*c) == MaxCuts {
-			return fmt.Errorf("its cuts are damaged, or more than %d", MaxCuts)
+// Each calls f with each key, and stops at the first error. It refuses keys that no row could have.
+func (c Cuts) Each(f func(cut []byte)) error {
+	for seen := 0; len(c) > 0; seen++ {
+		size, n := binary.Uvarint(c)
+		if n <= 0 || size > uint64(len(c)-n) || seen == MaxCuts {
+			return errs.New(errs.Invalid, "the table's cuts are damaged, or more than %d", MaxCuts)
 		}
 		end := n + int(size)
-		*c, data = append(*c, data[n:end:end]), data[end:]
+		if err := schema.CheckRowKey(c[n:end]); err != nil {
+			return errs.New(errs.Invalid, "bad key to cut at: %w", err)
+		}
+		f(c[n:end:end])
+		c = c[end:]
 	}
 	return nil
 }

@@ -75,8 +75,10 @@ func (b *headerBlock) add(f hpack.HeaderField) {
 		join(&b.ResourcePrefix, f.Value)
 	default:
 		if strings.HasSuffix(f.Name, "-bin") {
-			_, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(f.Value, "="))
-			wellFormed = err == nil
+			for value := range strings.SplitSeq(f.Value, ",") { // A proxy may have joined several.
+				_, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(strings.TrimSpace(value), "="))
+				wellFormed = wellFormed && err == nil
+			}
 		}
 	}
 	if !wellFormed {

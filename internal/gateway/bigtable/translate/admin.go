@@ -39,6 +39,9 @@ func ToCreateTable(req *adminpb.CreateTableRequest) (*wire.CreateTableRequest, e
 	}
 	out := &wire.CreateTableRequest{Name: req.TableId, Instance: schema.Instance(req.Parent), Protected: req.Table.GetDeletionProtection()}
 	families := req.Table.GetColumnFamilies()
+	if err := schema.CheckChangeCount(len(families)); err != nil {
+		return nil, err
+	}
 	for _, name := range slices.Sorted(maps.Keys(families)) {
 		change, err := toChange(schema.Create, name, families[name])
 		if err != nil {
@@ -50,7 +53,7 @@ func ToCreateTable(req *adminpb.CreateTableRequest) (*wire.CreateTableRequest, e
 		if err := schema.CheckRowKey(split.Key); err != nil {
 			return nil, invalid("bad initial split: %w", err)
 		}
-		out.Cuts = append(out.Cuts, split.Key)
+		out.Cuts = out.Cuts.Append(split.Key)
 	}
 	return out, schema.CheckTableName(req.TableId)
 }
@@ -100,6 +103,9 @@ func ToChanges(mods []*adminpb.ModifyColumnFamiliesRequest_Modification) (change
 	if len(mods) == 0 {
 		return nil, invalid("no modifications provided: give at least one")
 	}
+	if err := schema.CheckChangeCount(len(mods)); err != nil {
+		return nil, err
+	}
 	for _, m := range mods {
 		ops, family, err := toOps(m)
 		if err != nil {
@@ -133,7 +139,9 @@ func toOps(m *adminpb.ModifyColumnFamiliesRequest_Modification) (ops []schema.Op
 		if !known {
 			return nil, nil, checkPath(m.GetUpdate(), path)
 		}
-		ops = append(ops, op)
+		if !slices.Contains(ops, op) {
+			ops = append(ops, op)
+		}
 	}
 	return ops, m.GetUpdate(), nil
 }

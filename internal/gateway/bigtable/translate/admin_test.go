@@ -9,6 +9,7 @@ import (
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/fieldmaskpb"
 
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/schema"
@@ -76,5 +77,20 @@ func TestABackupThatNeverExpiresComesAfterAllThatDo(t *testing.T) {
 			got = append(got, b.Name[strings.LastIndexByte(b.Name, '/')+1:])
 		}
 		testkit.Equal(t, "backups with "+filter, strings.Join(got, " "), want)
+	}
+}
+
+// B263. Each change gets its own copy of a rule.
+func TestAModificationMakesFewChanges(t *testing.T) {
+	update := &adminpb.ModifyColumnFamiliesRequest_Modification{
+		Id: "f", Mod: &adminpb.ModifyColumnFamiliesRequest_Modification_Update{Update: &adminpb.ColumnFamily{}},
+		UpdateMask: &fieldmaskpb.FieldMask{Paths: slices.Repeat([]string{"gc_rule", "value_type"}, 10)},
+	}
+	one := []*adminpb.ModifyColumnFamiliesRequest_Modification{update}
+	changes, err := ToChanges(one)
+	testkit.Check(t, err)
+	testkit.Equal(t, "the changes for a mask that repeats itself", len(changes), 2)
+	if _, err := ToChanges(slices.Repeat(one, 1001)); err == nil {
+		t.Error("1,001 modifications were translated")
 	}
 }

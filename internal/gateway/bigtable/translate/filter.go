@@ -1,6 +1,8 @@
 package translate
 
 import (
+	"context"
+
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/protobuf/proto"
 
@@ -8,8 +10,8 @@ import (
 	"github.com/terntables/tern/internal/model/keys"
 )
 
-// ToFilter returns a tree that compiles, or nil if f is nil.
-func ToFilter(f *bigtablepb.RowFilter) (*filter.Tree, error) {
+// ToFilter returns a tree that compiles, or nil if f is nil. It charges the account of ctx.
+func ToFilter(ctx context.Context, f *bigtablepb.RowFilter) (*filter.Tree, error) {
 	if f == nil {
 		return nil, nil
 	}
@@ -21,7 +23,7 @@ func ToFilter(f *bigtablepb.RowFilter) (*filter.Tree, error) {
 		return nil, err
 	}
 	// Here too, since a tree that is too deep could not even be sent to a server.
-	return &t, filter.Check(&t)
+	return &t, filter.Check(ctx, &t)
 }
 
 func toTree(f *bigtablepb.RowFilter) (filter.Tree, error) {

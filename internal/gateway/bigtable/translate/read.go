@@ -2,6 +2,7 @@ package translate
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
@@ -13,7 +14,7 @@ import (
 )
 
 // ToQuery returns all that a read asks for, but its table.
-func ToQuery(req *bigtablepb.ReadRowsRequest) (q client.Query, err error) {
+func ToQuery(ctx context.Context, req *bigtablepb.ReadRowsRequest) (q client.Query, err error) {
 	if req.RowsLimit < 0 {
 		return q, invalid("the limit on rows is %d: it cannot be negative", req.RowsLimit)
 	}
@@ -21,7 +22,7 @@ func ToQuery(req *bigtablepb.ReadRowsRequest) (q client.Query, err error) {
 	if q.Ranges, err = toSet(req.Rows); err != nil {
 		return q, err
 	}
-	q.Filter, err = ToFilter(req.Filter)
+	q.Filter, err = ToFilter(ctx, req.Filter)
 	return q, err
 }
 

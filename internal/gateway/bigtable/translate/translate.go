@@ -14,8 +14,8 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 )
 
-// maxNameBytes bounds the name of an instance or a cluster, which a listing repeats for each table or backup. Google's are far shorter.
-const maxNameBytes = 512
+// maxNameBytes bounds the name of an instance or a cluster, which a listing repeats for each table or backup.
+const maxNameBytes = schema.MaxInstanceBytes
 
 // CheckInstance accepts projects/P/instances/I, whatever P and I are.
 func CheckInstance(name string) error {
