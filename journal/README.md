@@ -699,3 +699,11 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2265](2265-b265-http-reads-took-memory.md) B265: one HTTP read took a server past its memory
 - [2268](2268-b268-long-instance-names.md) B268: long instance names filled the room for all tables' definitions
 - [2316](2316-b316-joined-binary-header.md) B316: a binary header with joined values was refused
+- [2262](2262-b262-cancellations-filled.md) B262: one request stopped a server from taking anybody's cancellations
+- [2271](2271-b271-limited-token-blocked-http.md) B271: a limited token made others' HTTP reads fail
+- [2272](2272-b272-refunds-lifted-the-limit.md) B272: refunds let a token store hundreds of times its limit
+- [2273](2273-b273-predicates-read-for-free.md) B273: what a predicate read was not charged
+- [2274](2274-b274-table-size-guessed.md) B274: a table's size was guessed
+- [2275](2275-b275-ways-past-a-size-limit.md) B275: a drop or a recovery lifted a size limit
+- [2313](2313-b313-inherited-debt.md) B313: a new token had the debt of an old one of its name
+- [2315](2315-b315-errors-hid-the-limit.md) B315: errors hid the limit that caused them

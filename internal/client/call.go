@@ -226,6 +226,8 @@ func (c *call) sendOnce(ctx context.Context, r *request, row []byte, begin begin
 	return failures, attempt, nil
 }
 
+var errSharerGaveUp = errs.New(errs.Busy, "not sent, because a write that shared its call was given up")
+
 // begin makes an attempt, unless some part has been abandoned. The cells of that one must not be sent again.
 func (c *call) begin(s *late.Sender, h *late.Heard) (_ *late.Attempt, err error) {
 	c.mu.Lock()
@@ -233,7 +235,7 @@ func (c *call) begin(s *late.Sender, h *late.Heard) (_ *late.Attempt, err error)
 	callers := make([]context.Context, len(c.parts))
 	for i, p := range c.parts {
 		if p == nil {
-			return nil, errs.New(errs.Busy, "not sent, because a write that shared its call was given up")
+			return nil, errSharerGaveUp
 		}
 		callers[i] = p.write.ctx
 	}

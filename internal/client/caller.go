@@ -100,6 +100,8 @@ func (c *caller) firstAsked() time.Time {
 	return c.came
 }
 
+var errCallersUnheard = errs.New(errs.Busy, "not sent, because the gateway could not tell in time that its callers were still waiting")
+
 // callerSet has the callers of one call.
 type callerSet []*caller
 
@@ -161,7 +163,7 @@ func (b callerSet) waitedSince(since time.Time) (time.Time, error) {
 	wanted := time.Now()
 	for _, c := range b {
 		if asked, _ := c.last(); asked.Before(since) {
-			return wanted, errs.New(errs.Busy, "not sent, because the gateway could not tell in time that its callers were still waiting")
+			return wanted, errCallersUnheard
 		} else if asked.Before(wanted) {
 			wanted = asked
 		}

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
@@ -23,6 +25,25 @@ const (
 type retry struct {
 	backoff backoff.Backoff
 	since   time.Time // Of the first failure.
+	busy    lastBusy
+}
+
+// lastBusy is the latest refusal by a node that had too much to do, or held a token to its limit.
+// A call's time mostly runs out during a later attempt, whose own error says nothing of the cause.
+type lastBusy struct{ err error }
+
+func (b *lastBusy) note(err error) {
+	if errs.Is(err, errs.Busy) && !errors.Is(err, errCallersUnheard) && !errors.Is(err, errSharerGaveUp) {
+		b.err = err
+	}
+}
+
+// explain adds the refusal to the error that a call gives up with. The kind stays.
+func (b *lastBusy) explain(err error) error {
+	if b.err == nil || err == nil || errs.KindOf(err).Final() || strings.Contains(err.Error(), b.err.Error()) {
+		return err
+	}
+	return fmt.Errorf("%w (an earlier attempt was refused: %s)", err, b.err.Error())
 }
 
 type listenerKey struct{}
@@ -45,6 +66,11 @@ var errWaitedOut = errors.New("not sent")
 // wait returns nil when it is time to try again after err. Otherwise it returns
 // the error to give up with, which is of the same kind.
 func (c *Client) wait(ctx context.Context, r *retry, err error) error {
+	r.busy.note(err)
+	return r.busy.explain(c.pause(ctx, r, err))
+}
+
+func (c *Client) pause(ctx context.Context, r *retry, err error) error {
 	if listen, ok := ctx.Value(listenerKey{}).(func(error)); ok {
 		listen(err)
 	}
@@ -87,7 +113,7 @@ func (c *Client) retrying(ctx context.Context, try func() error) error {
 	for {
 		err := try()
 		if err == nil || !errs.KindOf(err).Retryable() || pushedBack(err) && ctx.Value(patientKey{}) == nil {
-			return err
+			return r.busy.explain(err)
 		}
 		if err := c.wait(ctx, &r, err); err != nil {
 			return err

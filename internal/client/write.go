@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -137,10 +136,10 @@ type write struct {
 
 	acknowledged func(entries int) // Nil, or see WithAcknowledged.
 
-	pending  []entry // Not applied, failed or queued. In their given order.
-	refusal  error   // Why entries are pending, if they were refused: the one that asks for the longest wait.
-	busy     error   // The latest refusal by a server that had too much to do.
-	wide     bool    // An attempt has had enough small parts for relays. Those that are sent again may then be few.
+	pending  []entry  // Not applied, failed or queued. In their given order.
+	refusal  error    // Why entries are pending, if they were refused: the one that asks for the longest wait.
+	busy     lastBusy // Unlike retry's, it outlasts progress.
+	wide     bool     // An attempt has had enough small parts for relays. Those that are sent again may then be few.
 	retry    retry
 	redials  redials
 	failures []error // Nil until there is one.
@@ -173,7 +172,7 @@ var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Ser
 
 func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
-	w.refusal, w.busy, w.retry, w.redials, w.failures = nil, nil, retry{}, redials{}, nil
+	w.refusal, w.busy, w.retry, w.redials, w.failures = nil, lastBusy{}, retry{}, redials{}, nil
 	w.options, w.acknowledged, w.wide, w.insistsUntil, w.crowd = WriteOptions{}, nil, false, time.Time{}, crowding{}
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
@@ -486,9 +485,7 @@ func (w *write) settle(p *part) {
 			w.pending = append(w.pending, e)
 			w.refusal = longer(w.refusal, err)
 			refused++
-			if errs.Is(err, errs.Busy) {
-				w.busy = err
-			}
+			w.busy.note(err)
 		} else {
 			w.fail(e, w.explain(err))
 		}
@@ -501,8 +498,8 @@ func (w *write) settle(p *part) {
 
 // explain adds why the write ran out of time, if that was during an attempt that followed a refusal. The kind stays.
 func (w *write) explain(err error) error {
-	if w.busy == nil || w.ctx.Err() == nil || !errs.Is(err, errs.Unknown) {
+	if w.ctx.Err() == nil || !errs.Is(err, errs.Unknown) {
 		return err
 	}
-	return fmt.Errorf("%w (an earlier attempt was refused: %s)", err, w.busy.Error())
+	return w.busy.explain(err)
 }

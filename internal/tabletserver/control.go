@@ -153,7 +153,7 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 		Cold:    data.SomeCold(),
 
 		Releases: in.releases.Load(),
-		Quotas:   s.quotas.Usage(data.TableBytes),
+		Quotas:   s.quotas.Usage(data.Holding),
 	}
 	if missed := s.missedStores.Load(); missed != nil {
 		report.MissedStores = *missed

@@ -89,7 +89,7 @@ func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutat
 	}
 	ctx, reply := s.files.WithBucketLimit(ctx), new(wire.CheckAndMutateReply)
 	fingerprint := fingerprintOf(request.Predicate, request.Then, request.Else)
-	return reply, s.updateRow(ctx, request.Table, request.Row, request.Validity, fingerprint, &reply.Logged, func(row tabletgroup.Row) (_ []cell.Cell, err error) {
+	return reply, s.updateRow(ctx, request.Table, request.Row, request.Validity, fingerprint, &reply.Logged, func(row meteredRow) (_ []cell.Cell, err error) {
 		for _, branch := range [][]cell.Cell{request.Then, request.Else} {
 			for i := range branch {
 				branch[i].Row = request.Row
@@ -119,7 +119,7 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 	}
 	ctx, reply := s.files.WithBucketLimit(ctx), new(wire.ModifyReply)
 	fingerprint := fingerprintOf(request.Steps)
-	err := s.updateRow(ctx, request.Table, request.Row, request.Validity, fingerprint, &reply.Logged, func(row tabletgroup.Row) (_ []cell.Cell, err error) {
+	err := s.updateRow(ctx, request.Table, request.Row, request.Validity, fingerprint, &reply.Logged, func(row meteredRow) (_ []cell.Cell, err error) {
 		cells := row.Cells(ctx, update.Modified(request.Steps))
 		defer cells.Close()
 		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now(), charge.Of(ctx))
@@ -139,7 +139,7 @@ func (s *server) putIfAbsent(ctx context.Context, request *wire.PutIfAbsentReque
 	}
 	ctx, logged := s.files.WithBucketLimit(ctx), new(wire.LogMark)
 	fingerprint := fingerprintOf(request.Puts)
-	return logged, s.updateRow(ctx, request.Table, request.Row, request.Validity, fingerprint, logged, func(row tabletgroup.Row) ([]cell.Cell, error) {
+	return logged, s.updateRow(ctx, request.Table, request.Row, request.Validity, fingerprint, logged, func(row meteredRow) ([]cell.Cell, error) {
 		for i := range request.Puts {
 			request.Puts[i].Row = request.Row
 			if err := row.Families().Check(&request.Puts[i]); err != nil {
@@ -159,7 +159,7 @@ func fingerprintOf(parts ...any) rowlock.Fingerprint {
 // updateRow writes what decide makes of a row, with no other write in between. It sets logged to its place in the log.
 func (s *server) updateRow(
 	ctx context.Context, table ids.Table, key []byte, validity *late.Validity, fingerprint rowlock.Fingerprint,
-	logged *wire.LogMark, decide func(tabletgroup.Row) ([]cell.Cell, error),
+	logged *wire.LogMark, decide func(meteredRow) ([]cell.Cell, error),
 ) error {
 	if err := schema.CheckRowKey(key); err != nil {
 		return err
@@ -187,8 +187,9 @@ func (s *server) updateRow(
 	if err != nil {
 		return err
 	}
-	cells, refusal := decide(row)
-	account.Spend(1, int64(len(key))+sizeOf(cells))
+	var read int64
+	cells, refusal := decide(meteredRow{row, &read})
+	account.Spend(1, int64(len(key))+read+sizeOf(cells))
 	slowlog.Of(ctx).Spent("scan")
 	if refusal == nil {
 		err = tx.Commit(ctx, cells)

@@ -141,6 +141,7 @@ func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGro
 		Leased:        lease.Held,
 		Late:          s.late,
 		Closed:        s.closedFamilies(in),
+		NeedsFlush:    s.quotas.NeedsFlush,
 		Creator:       in.creator,
 		Catalog:       s.catalog,
 		Env:           tablet.NewEnv(s.cache, nil),

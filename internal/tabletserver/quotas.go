@@ -1,6 +1,7 @@
 package tabletserver
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -32,14 +33,52 @@ func (s *server) meteredWrite(ctx context.Context, request *wire.WriteRequest) (
 		return nil, err
 	}
 	reply, err := s.write(ctx, request)
-	if err == nil {
-		for _, f := range reply.Failures {
-			paid.Refund(len(f.Entries))
-		}
-	} else if errs.KindOf(err).Refused() {
-		paid.Refund(rows)
+	if errs.KindOf(err).Refused() {
+		paid.Settle(0, 0)
+	} else if err == nil && len(reply.Failures) > 0 && cells.Load() == nil {
+		paid.Settle(notRefused(&cells, request.Entries, reply.Failures))
 	}
 	return reply, err
+}
+
+// notRefused measures the entries of a well-formed write that were, or may have been, applied.
+func notRefused(cells *block.Block, sizes []int, failures []wire.Failure) (rows, bytes int) {
+	refused := make([]bool, cmp.Or(len(sizes), cells.Len()))
+	for _, f := range failures {
+		for _, i := range f.Entries {
+			refused[i] = f.Error.Kind.Refused()
+		}
+	}
+	for i, size := range quota.EntryBytes(cells, sizes) {
+		if !refused[i] {
+			rows, bytes = rows+1, bytes+size
+		}
+	}
+	return rows, bytes
+}
+
+// meteredRow counts the bytes that an update goes through.
+type meteredRow struct {
+	tabletgroup.Row
+	bytes *int64
+}
+
+func (r meteredRow) Cells(ctx context.Context, wanted *cell.Bounds) block.Cursor {
+	return countingCursor{r.Row.Cells(ctx, wanted), r.bytes}
+}
+
+type countingCursor struct {
+	block.Cursor
+	bytes *int64
+}
+
+// Next takes each cell for an average one of its block, as a read does. The block may not be loaded.
+func (c countingCursor) Next() (block.Span, error) {
+	span, err := c.Cursor.Next()
+	if err == nil {
+		*c.bytes += int64(span.Block.Size()) * int64(span.To-span.From) / int64(max(span.Block.Len(), 1))
+	}
+	return span, err
 }
 
 // meteredCursor is a scanreply.Bounded for a token that has limits.

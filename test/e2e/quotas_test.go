@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -133,7 +136,7 @@ func TestAFullTableRefusesWritesUntilItHasRoom(t *testing.T) {
 		}
 	}
 
-	run("settings", "--automatic=false") // A tablet that moves is counted nowhere for a moment.
+	run("settings", "--automatic=false")
 	run("table", "alter", rigTable, "--max-bytes", "2KiB")
 	awaitAll("the table is full", api.ErrPrecondition)
 	_, err := table.Increment(r.ctx, []byte("1"), "f", []byte("n"), 1)
@@ -147,10 +150,96 @@ func TestAFullTableRefusesWritesUntilItHasRoom(t *testing.T) {
 	if err := client.AlterTable(r.ctx, rigTable, api.SetMaxBytes(0)); !errors.Is(err, api.ErrDenied) {
 		t.Errorf("the table's own admin lifted its limit: %v", err)
 	}
+	if err := client.DropTable(r.ctx, rigTable); !errors.Is(err, api.ErrDenied) { // B275.
+		t.Fatalf("the table's own admin dropped it, and its limit: %v", err)
+	}
 	if err := r.client.AlterTable(r.ctx, rigTable, api.SetMaxBytes(-1)); !errors.Is(err, api.ErrInvalid) {
 		t.Errorf("a negative limit gave %v", err)
 	}
 
 	r.must(client.DropRows(r.ctx, rigTable, api.All()))
 	awaitAll("dropping rows has made room", nil)
+}
+
+// inDebt reports whether the only server refuses a token's next call for its limit.
+func (r *rig) inDebt(c api.Credentials) bool {
+	server := r.node("server-1").Addr
+	described, err := wire.Describe.Call(r.ctx, r.poolOf(r.AsNode()), server, &wire.TableName{Name: rigTable})
+	r.must(err)
+	_, err = wire.Reduce.Call(r.ctx, r.poolOf(c), server, &wire.ReduceRequest{Table: described.ID, Reduction: wire.CountRows, Ranges: []keys.Range{{End: []byte("!")}}})
+	return err != nil && strings.Contains(err.Error(), "over its limit")
+}
+
+// B272, B273 and B313. A MiB is a debt of over eight minutes.
+func TestATokenPaysForWhatItDidItself(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	grants, row := api.Grants{Admin: []string{rigTable}, BytesPerSecond: 2 << 10}, []byte("1")
+	var batch api.Batch
+	batch.Add(row, api.Put("f", nil, 1, make([]byte, 1<<20)))
+	for i := range 2000 {
+		batch.Add(fmt.Append(nil, "1-", i), api.Put("missing", nil, 1, nil))
+	}
+	first := r.token("acme", grants)
+	if err := r.connectAs(first).Table(rigTable).Write(r.ctx, &batch); err == nil {
+		t.Fatal("a family that is missing took cells")
+	}
+	equal(t, "a large row among refused ones is paid for", r.inDebt(first), true)
+
+	r.must(r.client.RevokeToken(r.ctx, "acme"))
+	second := r.token("acme", grants)
+	if r.inDebt(second) {
+		t.Fatal("a new token has the debt of an old one of its name")
+	}
+	_, err := r.connectAs(second).Table(rigTable).CheckAndMutate(r.ctx, row, api.Value([]byte("absent")), []api.Mutation{api.DeleteRow()}, nil)
+	r.must(err)
+	equal(t, "a predicate's search is paid for", r.inDebt(second), true)
+}
+
+// B315, and B313.
+func TestACallThatRunsOutOfTimeNamesItsTokensLimit(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	grants := api.Grants{Admin: []string{rigTable}, BytesPerSecond: 1}
+	c := r.token("acme", grants)
+	table := r.connectAs(c).Table(rigTable)
+	r.must(r.putWideRows(table, 1))
+	var callers sync.WaitGroup
+	try := func(what string, call func(context.Context) error) {
+		for i := range 3 {
+			callers.Go(func() {
+				ctx, cancel := context.WithTimeout(r.ctx, 8*time.Second+time.Duration(i)*130*time.Millisecond)
+				defer cancel()
+				if err := call(ctx); !strings.Contains(fmt.Sprint(err), "is over its limit of 1 B a second") {
+					t.Errorf("%s gave %v", what, err)
+				}
+			})
+		}
+	}
+	try("a read", func(ctx context.Context) error { _, err := table.Get(ctx, []byte("1")); return err })
+	try("a count", func(ctx context.Context) error { _, err := table.Count(ctx, api.Prefix([]byte("1"))); return err })
+	try("an increment", func(ctx context.Context) error {
+		_, err := table.Increment(ctx, []byte(rand.Text()), "f", nil, 1)
+		return err
+	})
+	try("an HTTP write", func(context.Context) error { return r.askWithToken(c, rowsPath+"/rows", rowLine(rand.Text(), "v")) })
+	callers.Wait()
+
+	r.must(r.client.RevokeToken(r.ctx, "acme"))
+	equal(t, "a new token of that name is in debt", r.inDebt(r.token("acme", grants)), false)
+}
+
+// B274.
+func TestATablesSizeIsMeasuredAndNotGuessed(t *testing.T) {
+	r := newRig(t, local.Options{Servers: 1})
+	table := r.client.Table(rigTable)
+	put := func(key string, value []byte) error { return table.Put(r.ctx, []byte(key), "f", nil, value) }
+	for i := range 12 {
+		r.must(put(fmt.Sprint("zeros", i), make([]byte, 1<<20)))
+	}
+	r.must(r.client.AlterTable(r.ctx, rigTable, api.SetMaxBytes(2<<20)))
+	for range 30 {
+		r.must(put("small", nil))
+		time.Sleep(100 * time.Millisecond)
+	}
+	r.must(put("noise", noise(1, 3<<20)))
+	eventually(t, "the table is full", func() bool { return errors.Is(put("noise-too", nil), api.ErrPrecondition) })
 }

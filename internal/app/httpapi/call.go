@@ -22,13 +22,14 @@ type call struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	caller budget.Caller
+	leave  func() // Gives back its place.
 
 	mu           sync.Mutex
 	transferring *http.ResponseController // Nil unless it waits for the connection.
 }
 
 func newCall(ctx context.Context) *call {
-	c := new(call)
+	c := &call{leave: func() {}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.caller.Known.Store(true)
 	c.caller.Evict = func() {
@@ -43,10 +44,11 @@ func newCall(ctx context.Context) *call {
 	return c
 }
 
-// end gives back all that the call holds of some budgets.
+// end gives back the call's place, and all that it holds of some budgets.
 func (c *call) end(held ...*budget.Budget) {
 	c.cancel(nil)
 	c.caller.Arrived()
+	c.leave()
 	for _, b := range held {
 		b.Release(&c.caller)
 	}

@@ -152,7 +152,7 @@ func (c *conversation) ask() string {
 func (c *conversation) end() {
 	c.call.cancel(nil)
 	<-c.done
-	c.call.end(c.api.writes)
+	c.call.end()
 }
 
 func (a *api) confirmWrite(w http.ResponseWriter, r *http.Request) error {

@@ -12,12 +12,13 @@ import (
 	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/rpc/access"
 )
 
 // askForEver begins a write that is never satisfied, in an API with room for one. It returns the first answer.
 func askForEver(t *testing.T) (*api, *httptest.ResponseRecorder) {
-	a, c, answer := &api{writes: budget.New("writes", 1)}, newCall(t.Context()), httptest.NewRecorder()
-	testkit.Check(t, a.writes.Take(c.ctx, &c.caller, 1))
+	a, c, answer := &api{writes: newPlaces("writes", 1, budget.MaxWait)}, newCall(t.Context()), httptest.NewRecorder()
+	testkit.Check(t, a.writes.take(c, access.Caller{}))
 	talk := a.converse(c, func(callerWaits func(context.Context) error) (_ any, err error) {
 		for err == nil {
 			err = callerWaits(c.ctx)
@@ -45,7 +46,7 @@ func TestAWriteRedirectsNoMoreOftenThanClientsFollow(t *testing.T) {
 		if redirects != 9 || !errs.KindOf(err).Retryable() {
 			t.Errorf("after %d redirects: %v", redirects, err)
 		}
-		testkit.Check(t, a.writes.Take(t.Context(), &newCall(t.Context()).caller, 1))
+		testkit.Check(t, a.writes.take(newCall(t.Context()), access.Caller{}))
 	})
 }
 
@@ -56,6 +57,6 @@ func TestAWriteWhoseRedirectIsNotFollowedGivesBackItsRoom(t *testing.T) {
 		if _, err := follow(t, a, redirect); !errs.Is(err, errs.Unknown) {
 			t.Errorf("a caller that comes too late is told: %v", err)
 		}
-		testkit.Check(t, a.writes.Take(t.Context(), &newCall(t.Context()).caller, 1))
+		testkit.Check(t, a.writes.take(newCall(t.Context()), access.Caller{}))
 	})
 }

@@ -61,7 +61,8 @@ type api struct {
 	clock     Clock
 	timed     *metrics.Calls
 
-	reads, writes, requests, memory *budget.Budget
+	reads, writes    *places
+	requests, memory *budget.Budget
 
 	questions sync.Map // From secret to the *question that has been sent.
 }
@@ -70,7 +71,7 @@ type api struct {
 func Mount(ctx context.Context, mux Mux, clientFor ClientFor, clock Clock, timed *metrics.Calls) {
 	a := &api{
 		life: ctx, clientFor: clientFor, clock: clock, timed: timed,
-		reads: budget.New("reads", maxReads), writes: budget.New("writes", maxWrites),
+		reads: newPlaces("reads", maxReads, budget.MaxWait), writes: newPlaces("writes", maxWrites, maxWriteWait),
 		requests: budget.New("large requests", maxRequestBytes), memory: budget.New("reads of large rows", maxChargedBytes),
 	}
 	mux.Handle("GET /v1/openapi.yaml", a.handler("openapi", serveOpenAPI))

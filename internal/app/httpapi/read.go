@@ -40,8 +40,8 @@ func (a *api) reading(serve func(context.Context, *read) error) page {
 			return err
 		}
 		c := newCall(r.Context())
-		defer c.end(a.reads, a.requests, a.memory)
-		if err := a.reads.Take(c.ctx, &c.caller, 1); err != nil {
+		defer c.end(a.requests, a.memory)
+		if err := a.reads.take(c, access.CallerOf(r.Context())); err != nil {
 			return err
 		}
 		p, err := a.paramsOf(c, w, r)

@@ -29,7 +29,7 @@ func (a *api) beginWrite(w http.ResponseWriter, r *http.Request) error {
 	stop := context.AfterFunc(r.Context(), func() { c.cancel(nil) })
 	rows, err := a.receive(c, w, r)
 	if stop(); err != nil {
-		c.end(a.writes, a.requests)
+		c.end(a.requests)
 		return err
 	}
 	talk := a.converse(c, func(callerWaits func(context.Context) error) (any, error) {
@@ -51,8 +51,8 @@ func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request) (*batch, 
 	if err := p.done(); err != nil {
 		return nil, err
 	}
-	if err := a.writes.TakeWithin(c.ctx, &c.caller, 1, maxWriteWait); err != nil {
-		return nil, errs.New(errs.Busy, "%w", err)
+	if err := a.writes.take(c, access.CallerOf(r.Context())); err != nil {
+		return nil, err
 	}
 	body, err := c.readBody(w, r, a.requests, maxBodyBytes)
 	if err != nil {

@@ -35,8 +35,8 @@ const (
 	// who come one at a time do not each wait for a sweep.
 	headroom = 16
 
-	// maxWait leaves a refusal time to arrive within a second.
-	maxWait = 800 * time.Millisecond
+	// MaxWait leaves a refusal time to arrive within a second.
+	MaxWait = 800 * time.Millisecond
 	// maxQueue bounds each of the two queues, since those who wait cost memory too.
 	maxQueue = 1024
 )
@@ -170,7 +170,7 @@ func (b *Budget) half() int64 { return (b.limit + 1) / 2 }
 
 // Take adds to what c holds. If no room is made in time, the error is errs.Busy.
 func (b *Budget) Take(ctx context.Context, c *Caller, amount int64) error {
-	return b.TakeWithin(ctx, c, amount, maxWait)
+	return b.TakeWithin(ctx, c, amount, MaxWait)
 }
 
 // TakeWithin is Take for a caller that would rather wait for up to timeout than be refused.
@@ -281,7 +281,7 @@ func (b *Budget) addIfFree(c *Caller, r rank, amount int64) bool {
 // Admit is Take for one more connection, which cannot be known yet and is not held
 // to the strangers' half. It waits until ctx ends.
 func (b *Budget) Admit(ctx context.Context, c *Caller) error {
-	for b.take(ctx, c, known, 1, maxWait) != nil {
+	for b.take(ctx, c, known, 1, MaxWait) != nil {
 		if err := ctx.Err(); err != nil {
 			return err
 		}

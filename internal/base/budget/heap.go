@@ -46,7 +46,7 @@ func (h *Heap) SetLimit(bytes int64) { h.limit.Store(bytes) }
 
 // Admit is called before a request of so many bytes is read. If the collector does not catch up in time, the error is errs.Busy.
 func (h *Heap) Admit(ctx context.Context, bytes int) error {
-	return h.AdmitWithin(ctx, bytes, maxWait)
+	return h.AdmitWithin(ctx, bytes, MaxWait)
 }
 
 // AdmitWithin is Admit for a caller that would rather wait for up to timeout than be refused.

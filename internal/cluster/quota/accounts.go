@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/rpc/access"
 )
 
@@ -40,7 +41,7 @@ const (
 // Ledger is one server's accounts. It is safe for concurrent use, and the zero value is ready.
 type Ledger struct {
 	ruling   atomic.Pointer[Ruling]
-	accounts sync.Map // From a token's name to its *bucket.
+	accounts sync.Map // From a token's identity to its *bucket.
 }
 
 // Obey replaces the ruling, unless the master has none yet.
@@ -64,12 +65,18 @@ func (l *Ledger) CheckRoom(table ids.Table) error {
 		humanize.IBytes(uint64(size.Bytes)), humanize.IBytes(uint64(size.Limit)))
 }
 
+// NeedsFlush reports whether only a flush can tell if a table is full.
+func (l *Ledger) NeedsFlush(table ids.Table) bool {
+	size := l.ruled().Tables[table]
+	return size.Bytes < size.Limit && size.Bytes+size.Unflushed >= size.Limit
+}
+
 // Usage returns what the server is to report. It forgets the accounts that are not in use.
-func (l *Ledger) Usage(bytesOf func(ids.Table) int64) Usage {
-	u := Usage{Tokens: map[string]Demand{}, Tables: map[ids.Table]int64{}}
+func (l *Ledger) Usage(measure func(ids.Table) Holding) Usage {
+	u := Usage{Tokens: map[string]Demand{}, Tables: map[ids.Table]int64{}, Holdings: map[ids.Table]Holding{}}
 	for table := range l.ruled().Tables {
-		if bytes := bytesOf(table); bytes > 0 {
-			u.Tables[table] = bytes
+		if h := measure(table); h != (Holding{}) {
+			u.Tables[table], u.Holdings[table] = h.Bytes, h
 		}
 	}
 	for name, b := range l.accounts.Range {
@@ -90,13 +97,14 @@ type Account struct {
 
 // Account returns that of a call's caller.
 func (l *Ledger) Account(ctx context.Context) Account {
-	token := access.CallerOf(ctx).Token
+	caller := access.CallerOf(ctx)
+	token, identity := caller.Token, caller.Identity()
 	if token == nil || !token.Limited() {
 		return Account{}
 	}
-	b, found := l.accounts.Load(token.Name)
+	b, found := l.accounts.Load(identity)
 	if !found {
-		b, _ = l.accounts.LoadOrStore(token.Name, &bucket{ledger: l, name: token.Name, called: time.Now()})
+		b, _ = l.accounts.LoadOrStore(identity, &bucket{ledger: l, token: identity, called: time.Now()})
 	}
 	return Account{b.(*bucket), token}
 }
@@ -128,14 +136,14 @@ func (a Account) Spend(rows, bytes int64) {
 
 // Payment is what a call has paid in advance.
 type Payment struct {
-	bucket *bucket
-	perRow float64
+	account Account
+	cost    float64
 }
 
-// Refund gives back the part of so many rows, which were refused.
-func (p Payment) Refund(rows int) {
-	if p.bucket != nil && rows > 0 {
-		p.bucket.add(-p.perRow*float64(rows), math.Inf(1))
+// Settle gives back all but the cost of so many rows and bytes, since the others were refused. It is called at most once.
+func (p Payment) Settle(rows, bytes int) {
+	if a := p.account; a.Limited() {
+		a.bucket.add(a.cost(int64(rows), int64(bytes))-p.cost, math.Inf(1))
 	}
 }
 
@@ -150,7 +158,7 @@ func (a Account) Admit(ctx context.Context, rows, bytes int, maxDelay time.Durat
 	for {
 		wait := b.add(cost, burst)
 		if wait == 0 {
-			return Payment{b, cost / float64(max(rows, 1))}, nil
+			return Payment{a, cost}, nil
 		}
 		// A call that is bound to be refused waits too, or its client would send it all the more often.
 		wait = min(wait, time.Until(deadline))
@@ -175,7 +183,7 @@ func (a Account) refusal() error {
 // bucket is a leaky bucket, which drains at the server's share of a token's limit.
 type bucket struct {
 	ledger  *Ledger
-	name    string
+	token   string
 	waiting atomic.Int32
 
 	mu      sync.Mutex // Guards the fields below.
@@ -187,7 +195,7 @@ type bucket struct {
 
 // drain needs b.mu, and returns the share.
 func (b *bucket) drain() float64 {
-	now, share := time.Now(), cmp.Or(b.ledger.ruled().Shares[b.name], 1)
+	now, share := time.Now(), cmp.Or(b.ledger.ruled().Shares[b.token], 1)
 	elapsed := now.Sub(b.drained).Seconds()
 	b.debt, b.used, b.drained = max(b.debt-share*elapsed, 0), max(b.used, 0)*math.Exp(-elapsed/usedOver.Seconds()), now
 	return share
@@ -211,4 +219,19 @@ func (b *bucket) demand() (_ Demand, inUse bool) {
 	defer b.mu.Unlock()
 	b.drain()
 	return Demand{Used: b.used, Hungry: b.debt > burst/2}, b.debt > 0 || time.Since(b.called) < forgetAfter
+}
+
+// EntryBytes returns the size of each entry of a well-formed write, whose cells are loaded. sizes is as in wire.WriteRequest.Entries.
+func EntryBytes(cells *block.Block, sizes []int) []int {
+	bytes, next := make([]int, cmp.Or(len(sizes), cells.Len())), 0
+	for i := range bytes {
+		end := next + 1
+		if len(sizes) > 0 {
+			end = next + max(sizes[i], -sizes[i])
+		}
+		for ; next < min(end, cells.Len()); next++ {
+			bytes[i] += cells.CellSize(next)
+		}
+	}
+	return bytes
 }

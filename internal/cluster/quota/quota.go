@@ -4,12 +4,40 @@
 // to the master, which answers with a [Ruling]. No request waits for the master: without one, the last ruling stands.
 package quota
 
-import "github.com/terntables/tern/internal/base/ids"
+import (
+	"cmp"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/keys"
+)
 
 // Usage is what one server reports.
 type Usage struct {
-	Tokens map[string]Demand   `cbor:",omitempty"` // By name, those with limits that it has seen lately.
-	Tables map[ids.Table]int64 `cbor:",omitempty"` // Its bytes of those in Ruling.Tables.
+	Tokens map[string]Demand   `cbor:",omitempty"` // By identity, those with limits that it has seen lately.
+	Tables map[ids.Table]int64 `cbor:",omitempty"` // The bytes in its files of those in Ruling.Tables.
+	// Holdings says more of the same tables. Nodes of cluster version 5 neither send nor read it.
+	Holdings map[ids.Table]Holding `cbor:",omitempty"`
+}
+
+// Holding is some tablets of one table.
+type Holding struct {
+	Bytes     int64 `cbor:"-"` // In files.
+	Unflushed int64 // Before compression.
+	// Coverage sums the hash of each tablet's end less that of its start. Over tablets that have each key once, all but wholeTable cancels out.
+	Coverage uint64
+}
+
+const wholeTable = 1
+
+// Add counts a tablet.
+func (h *Holding) Add(tablet keys.Range, bytes, unflushed int64) {
+	h.Bytes, h.Unflushed = h.Bytes+bytes, h.Unflushed+unflushed
+	if h.Coverage += xxhash.Sum64(tablet.End) - xxhash.Sum64(tablet.Start); len(tablet.End) == 0 {
+		h.Coverage += wholeTable
+	}
 }
 
 // Demand is a token's, at one server.
@@ -20,34 +48,51 @@ type Demand struct {
 
 // Ruling is what the master tells every server. It is never modified.
 type Ruling struct {
-	// Shares has, by name, the part of a token's limit that any one server allows. For a token that is not here, that is all of it.
+	// Shares has, by identity, the part of a token's limit that any one server allows. For a token that is not here, that is all of it.
 	Shares map[string]float64      `cbor:",omitempty"`
 	Tables map[ids.Table]TableSize `cbor:",omitempty"` // All that have a limit.
 }
 
 // TableSize sets a table's bytes beside its limit.
-type TableSize struct{ Bytes, Limit int64 }
+type TableSize struct {
+	Bytes, Limit int64
+	Unflushed    int64 `cbor:",omitempty"` // As in Holding. Nobody can say how much of it will be left in files.
+
+	whole   int64     // The Bytes of the last count that had every tablet.
+	counted time.Time // When that was.
+}
+
+// wholeCountLife outlasts a recovery. A drop of rows makes room after it, even if some tablet is always on the move.
+const wholeCountLife = time.Minute
 
 // Full reports whether the table takes no more cells.
 func (s TableSize) Full() bool { return s.Limit > 0 && s.Bytes >= s.Limit }
 
-// Rule decides from the usage of all servers, and the tables' limits.
-func Rule(servers []Usage, limits map[ids.Table]int64) *Ruling {
+// Rule decides from the usage of all servers, the tables' limits, and the last ruling, which may be nil.
+func Rule(servers []Usage, limits map[ids.Table]int64, last *Ruling) *Ruling {
 	r := &Ruling{Shares: map[string]float64{}, Tables: map[ids.Table]TableSize{}}
-	demands, bytes := map[string][]Demand{}, map[ids.Table]int64{}
+	demands, sums := map[string][]Demand{}, map[ids.Table]Holding{}
 	for _, usage := range servers {
 		for token, d := range usage.Tokens {
 			demands[token] = append(demands[token], d)
 		}
 		for table, n := range usage.Tables {
-			bytes[table] += n
+			sum, h := sums[table], usage.Holdings[table]
+			sums[table] = Holding{sum.Bytes + n, sum.Unflushed + h.Unflushed, sum.Coverage + h.Coverage}
 		}
 	}
 	for token, all := range demands {
 		r.Shares[token] = fairShare(all)
 	}
 	for table, limit := range limits {
-		r.Tables[table] = TableSize{bytes[table], limit}
+		size, sum := cmp.Or(last, &noRuling).Tables[table], sums[table]
+		size.Bytes, size.Unflushed, size.Limit = sum.Bytes, sum.Unflushed, limit
+		if sum.Coverage == wholeTable {
+			size.whole, size.counted = sum.Bytes, time.Now()
+		} else if time.Since(size.counted) < wholeCountLife { // A table does not shrink because some tablet is away.
+			size.Bytes = max(size.Bytes, size.whole)
+		}
+		r.Tables[table] = size
 	}
 	return r
 }

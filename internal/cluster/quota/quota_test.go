@@ -12,6 +12,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc/access"
 )
 
@@ -23,9 +24,9 @@ func bearer(ctx context.Context, name string, g access.Grants) context.Context {
 func poll(servers []Ledger, limits map[ids.Table]int64, bytesEach int64) {
 	var usage []Usage
 	for i := range servers {
-		usage = append(usage, servers[i].Usage(func(ids.Table) int64 { return bytesEach }))
+		usage = append(usage, servers[i].Usage(func(ids.Table) Holding { return Holding{Bytes: bytesEach} }))
 	}
-	ruling := Rule(usage, limits)
+	ruling := Rule(usage, limits, nil)
 	for i := range servers {
 		servers[i].Obey(ruling)
 	}
@@ -110,7 +111,7 @@ func TestATokenInDebtHoldsFewCallsAndNoOtherToken(t *testing.T) {
 		if tokens := l.Usage(nil).Tokens; len(tokens) != 1 || !tokens["greedy"].Hungry {
 			t.Errorf("after a minute the accounts are %v, and only the one in debt should be left", tokens)
 		}
-		paid.Refund(1000)
+		paid.Settle(0, 0)
 		if _, err := l.Account(ctx).Admit(ctx, 1, 0, 0); err != nil {
 			t.Errorf("after a refund: %v", err)
 		}
@@ -131,4 +132,28 @@ func TestATableIsFullByTheSumOverServers(t *testing.T) {
 			t.Errorf("at %+v, the table gives %v, and another %v", step, err, servers[0].CheckRoom(8))
 		}
 	}
+}
+
+// B275.
+func TestATableDoesNotShrinkWhileATabletIsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ruling *Ruling
+		count := func(what string, want int64, sizes ...int64) {
+			var usage []Usage
+			for i, tablet := range []keys.Range{{End: []byte("m")}, {Start: []byte("m")}}[:len(sizes)] {
+				var h Holding
+				h.Add(tablet, sizes[i], 0)
+				usage = append(usage, Usage{Tables: map[ids.Table]int64{7: h.Bytes}, Holdings: map[ids.Table]Holding{7: h}})
+			}
+			if ruling = Rule(usage, map[ids.Table]int64{7: 20}, ruling); ruling.Tables[7].Bytes != want {
+				t.Errorf("%s, the table has %d bytes, not %d", what, ruling.Tables[7].Bytes, want)
+			}
+		}
+		count("at first", 31, 1, 30)
+		count("without one tablet", 31, 1)
+		count("without both", 31)
+		count("after a drop of rows", 3, 1, 2)
+		time.Sleep(wholeCountLife)
+		count("long after the last whole count", 1, 1)
+	})
 }

@@ -32,7 +32,7 @@ func (sm *Manager) ruleOnQuotas() {
 				limits[t.ID] = t.MaxBytes
 			}
 		}
-		sm.quotas.Store(quota.Rule(usage, limits))
+		sm.quotas.Store(quota.Rule(usage, limits, sm.quotas.Load()))
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -45,6 +46,11 @@ func (t *Manager) DropTable(ctx context.Context, request *wire.TableName) (_ *rp
 	}
 	if record.Protected && record.Stage == registry.Ready {
 		return nil, errs.New(errs.Precondition, "table %q is protected: lift its deletion protection first (tern table alter --protected=false)", request.Name)
+	}
+	if record.MaxBytes > 0 && record.Stage == registry.Ready { // Its own admin could make it again with no limit.
+		if err := access.CallerOf(ctx).Check(access.Admin, access.All); err != nil {
+			return nil, errs.New(errs.Denied, "table %q has a size limit, which dropping it would lift: %w", request.Name, err)
+		}
 	}
 	if record.Stage == registry.Ready {
 		dropping := record

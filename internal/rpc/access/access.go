@@ -4,6 +4,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -45,6 +46,18 @@ type Token struct {
 	Name    string    `json:"name"`
 	Created time.Time `json:"created"`
 	Grants
+
+	// Hash is set only in a Caller's token, and is never sent.
+	Hash Hash `json:"-" cbor:"-"`
+}
+
+// Identity tells a caller's token from all others, even from a revoked one of its name. It is empty for a node.
+func (c Caller) Identity() string {
+	const enough = 16
+	if c.Token == nil {
+		return ""
+	}
+	return cmp.Or(string(c.Token.Hash[:min(enough, len(c.Token.Hash))]), c.Token.Name)
 }
 
 // NewSecret returns what a client presents. The prefix is for scanners of leaks.

@@ -11,11 +11,16 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/access"
 )
 
 const (
-	// maxCancelled bounds the attempts that have been cancelled and have yet to run out, which most do within a second.
+	// maxCancelled bounds the attempts that one token has cancelled and that have yet to run out, which most do within a second.
 	maxCancelled = 1 << 16
+	// Once all tokens together have maxCancelledByAll, each may have only fewCancelled.
+	maxCancelledByAll, fewCancelled = 4 * maxCancelled, 256
+	// An attempt that lasts over longLife counts as longWeight of them, so that no flood holds memory for long.
+	longLife, longWeight = time.Hour, 256
 	// sweepEvery keeps callers from making a guard do nothing but look for those that have.
 	sweepEvery = 100 * time.Millisecond
 )
@@ -29,10 +34,17 @@ type Guard struct {
 	cancellations   atomic.Uint64
 
 	mu        sync.Mutex // Guards the fields below.
-	cancelled map[Name]struct{}
+	cancelled map[Name]cancellation
+	weights   map[string]int // The sums of those, by token.
 	swept     time.Duration
 	renewed   map[Name]renewal       // Of each request that is being followed.
 	early     map[Name]time.Duration // The latest Lapses of each that was confirmed before it came.
+}
+
+// cancellation says against whom it counts, and for how much.
+type cancellation struct {
+	token  string
+	weight int
 }
 
 // renewal has the latest Stop, Wanted and Lapses.
@@ -40,10 +52,10 @@ type renewal struct{ stop, wanted, lapses time.Duration }
 
 // NewGuard answers Ask, Cancel, Renew and Confirm. It asks runs whether a gateway's incarnation still holds its lease.
 func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
-	g := &Guard{bootID: rand.Uint64() | 1, began: time.Now(), runs: runs, cancelled: map[Name]struct{}{}, renewed: map[Name]renewal{}}
-	g.early = map[Name]time.Duration{}
+	g := &Guard{bootID: rand.Uint64() | 1, began: time.Now(), runs: runs, cancelled: map[Name]cancellation{}, renewed: map[Name]renewal{}}
+	g.early, g.weights = map[Name]time.Duration{}, map[string]int{}
 	Ask.Handle(calls, func(context.Context, *rpc.None) (*ClockSample, error) { return new(g.Read()), nil })
-	Cancel.Handle(calls, func(_ context.Context, t *Validity) (*rpc.None, error) { return nil, g.Cancel(t.BootID, t.Name) })
+	Cancel.Handle(calls, func(ctx context.Context, t *Validity) (*rpc.None, error) { return nil, g.Cancel(ctx, t.BootID, t.Name) })
 	Renew.Handle(calls, func(_ context.Context, t *Validity) (*rpc.None, error) { return nil, g.Renew(t) })
 	Confirm.Handle(calls, func(_ context.Context, t *Validity) (*ClockSample, error) {
 		g.confirm(t)
@@ -67,16 +79,17 @@ func (g *Guard) Cancellations() uint64 { return g.cancellations.Load() }
 func (g *Guard) Arrive() uint64 { return g.assignmentEpoch.Add(1) }
 
 // Admit is called when a request comes. If it succeeds, none of the attempts that t cancels passes a later Check.
-func (g *Guard) Admit(t *Validity) error {
+func (g *Guard) Admit(ctx context.Context, t *Validity) error {
 	if t != nil && t.BootID == g.bootID && len(t.Cancelled) > 0 {
-		if err := g.cancelRequest(t.Cancelled, maxCancelled); err != nil {
+		if err := g.cancelRequest(ctx, t.Cancelled, maxCancelled); err != nil {
 			return err
 		}
 	}
 	return g.Check(t, 0)
 }
 
-func (g *Guard) cancelRequest(names []Name, room int) error {
+func (g *Guard) cancelRequest(ctx context.Context, names []Name, room int) error {
+	token := access.CallerOf(ctx).Identity()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Since(g.began)
@@ -84,10 +97,15 @@ func (g *Guard) cancelRequest(names []Name, room int) error {
 	for _, n := range names {
 		if _, known := g.cancelled[n]; known || n.Until <= now {
 			continue
-		} else if len(g.cancelled) >= room {
+		} else if has := g.weights[token]; has >= room || has >= fewCancelled && len(g.cancelled) >= maxCancelledByAll {
 			return errs.New(errs.Busy, "too many requests to this node have been given up: try again")
 		}
-		g.cancelled[n] = struct{}{}
+		c := cancellation{token, 1}
+		if n.Until-now > longLife {
+			c.weight = longWeight
+		}
+		g.cancelled[n] = c
+		g.weights[token] += c.weight
 		g.cancellations.Add(1)
 	}
 	return nil
@@ -97,7 +115,13 @@ func (g *Guard) cancelRequest(names []Name, room int) error {
 func (g *Guard) sweep(now time.Duration) {
 	if now-g.swept >= sweepEvery {
 		g.swept = now
-		maps.DeleteFunc(g.cancelled, func(n Name, _ struct{}) bool { return n.Until <= now })
+		for n, c := range g.cancelled {
+			if n.Until <= now {
+				delete(g.cancelled, n)
+				g.weights[c.token] -= c.weight
+			}
+		}
+		maps.DeleteFunc(g.weights, func(_ string, weight int) bool { return weight == 0 })
 		maps.DeleteFunc(g.early, func(_ Name, lapses time.Duration) bool { return lapses <= now })
 	}
 }

@@ -117,7 +117,7 @@ func (g *Guard) confirm(t *Validity) {
 // Receive is Admit for a request that its sender may confirm, until end is called. One that has been long on its way waits for that.
 func (g *Guard) Receive(ctx context.Context, t *Validity) (end func(), _ error) {
 	if t == nil || t.Lapses == 0 || t.BootID != g.bootID {
-		return func() {}, g.Admit(t)
+		return func() {}, g.Admit(ctx, t)
 	}
 	end = g.Follow(t)
 	for limit := min(t.Name.Until, g.Elapsed()+confirmTimeout); g.Elapsed() < limit && g.awaitsSender(t); {
@@ -125,7 +125,7 @@ func (g *Guard) Receive(ctx context.Context, t *Validity) (end func(), _ error) 
 			break
 		}
 	}
-	err := g.Admit(t)
+	err := g.Admit(ctx, t)
 	if err != nil {
 		end()
 	}

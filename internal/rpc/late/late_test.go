@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/access"
 )
 
 func newGuard() *Guard { return NewGuard(new(rpc.Server), func(ids.Incarnation) bool { return true }) }
@@ -35,7 +36,7 @@ func TestAnAttemptStaysCalledOffWhateverTheGuardsClockDoes(t *testing.T) {
 		testkit.Check(t, g.Check(&first.Validity, 0))
 		for range 20 {
 			next := attempt(t.Context(), t, s, g)
-			testkit.Check(t, g.Admit(&next.Validity))
+			testkit.Check(t, g.Admit(t.Context(), &next.Validity))
 			next.End(errLost)
 			if !Overdue(g.Check(&first.Validity, 0)) {
 				t.Fatalf("it passes after %v", time.Since(g.began))
@@ -75,12 +76,32 @@ func TestAGuardThatCannotCallOffRefusesTheCaller(t *testing.T) {
 		for i := range maxCancelled {
 			flood.Cancelled = append(flood.Cancelled, Name{ID: uint64(i), Until: time.Hour})
 		}
-		testkit.Check(t, g.Admit(&flood.Validity))
+		testkit.Check(t, g.Admit(t.Context(), &flood.Validity))
 		attempt(t.Context(), t, s, g).End(errLost)
-		if err := g.Admit(&attempt(t.Context(), t, s, g).Validity); !errs.Is(err, errs.Busy) {
+		if err := g.Admit(t.Context(), &attempt(t.Context(), t, s, g).Validity); !errs.Is(err, errs.Busy) {
 			t.Errorf("with no room to remember the first attempt, the second gets %v", err)
 		}
 		time.Sleep(window)
-		testkit.Check(t, g.Admit(&attempt(t.Context(), t, s, g).Validity))
+		testkit.Check(t, g.Admit(t.Context(), &attempt(t.Context(), t, s, g).Validity))
 	})
+}
+
+// B262.
+func TestNoTokensCancellationsKeepOutAnothers(t *testing.T) {
+	for _, life := range []time.Duration{time.Hour, 10 * 365 * 24 * time.Hour} {
+		g := newGuard()
+		bearer := func(name string) context.Context {
+			return access.WithCaller(t.Context(), access.Caller{Token: &access.Token{Name: name}})
+		}
+		var id uint64
+		for _, name := range "abcdefghij" {
+			for ctx := bearer(string(name)); g.Cancel(ctx, g.bootID, Name{ID: id, Until: life}) == nil; {
+				id++
+			}
+		}
+		if id > maxCancelledByAll+10*fewCancelled || life > longLife && id > 10*fewCancelled {
+			t.Errorf("the guard holds %d names that last %v", id, life)
+		}
+		testkit.Check(t, g.Cancel(bearer("quiet"), g.bootID, Name{ID: id, Until: time.Hour}))
+	}
 }

@@ -87,11 +87,11 @@ func (r *Relaying) Attempt(s *Sender, validity *ShareValidity) *Attempt {
 }
 
 // Cancel returns nil once the attempt of that name can pass no Check.
-func (g *Guard) Cancel(bootID uint64, name Name) error {
+func (g *Guard) Cancel(ctx context.Context, bootID uint64, name Name) error {
 	if bootID != g.bootID {
 		return errs.New(errs.Precondition, "the attempt was sent to another process")
 	}
-	return g.cancelRequest([]Name{name}, maxCancelled/2) // Any token may ask, so half the room is kept for writers.
+	return g.cancelRequest(ctx, []Name{name}, maxCancelled/2) // Half of a token's room is kept for its writes.
 }
 
 // AddShare is Queue.Await and History.Add for a relayed attempt that came at some Elapsed. It reports false where those would

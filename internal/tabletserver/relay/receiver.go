@@ -126,7 +126,7 @@ func (r *Receiver) remember(shares wire.Shares) *arrival {
 
 // outcome cancels the share before it looks for it. So one that it does not find will fail its terms whenever it comes.
 func (r *Receiver) outcome(ctx context.Context, request *wire.OutcomeRequest) (*wire.ShareOutcome, error) {
-	if err := r.guard.Cancel(request.BootID, request.Share); err != nil {
+	if err := r.guard.Cancel(ctx, request.BootID, request.Share); err != nil {
 		return nil, err
 	}
 	r.mu.Lock()

@@ -123,9 +123,14 @@ func (r *Relay) write(ctx context.Context, request *wire.SharedWrite) (*wire.Sha
 	if err := cells.Load(); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed write: %w", err)
 	}
-	paid, err := r.Quotas.Account(ctx).Admit(ctx, cmp.Or(len(request.Entries), cells.Len()), cells.Size(), 0)
+	account := r.Quotas.Account(ctx)
+	paid, err := account.Admit(ctx, cmp.Or(len(request.Entries), cells.Len()), cells.Size(), 0)
 	if err != nil {
 		return nil, err
+	}
+	var entryBytes []int
+	if account.Limited() {
+		entryBytes = quota.EntryBytes(cells, request.Entries)
 	}
 	seats, b := r.board(request, cells)
 	cells.Reset()
@@ -144,11 +149,25 @@ func (r *Relay) write(ctx context.Context, request *wire.SharedWrite) (*wire.Sha
 			unknown += request.Shares[i].Entries
 		}
 	}
-	paid.Refund(refused)
+	if account.Limited() && refused > 0 {
+		paid.Settle(applied+unknown, bytesNotRefused(entryBytes, request.Shares, outcomes))
+	}
 	r.rows.Add(int64(applied))
 	r.refused.Add(int64(refused))
 	r.unknown.Add(int64(unknown))
 	return &outcomes, nil
+}
+
+func bytesNotRefused(entryBytes []int, shares wire.Shares, outcomes wire.ShareOutcomes) (total int) {
+	for i, share := range shares {
+		for _, bytes := range entryBytes[:share.Entries] {
+			if !outcomes[i].Refused {
+				total += bytes
+			}
+		}
+		entryBytes = entryBytes[share.Entries:]
+	}
+	return total
 }
 
 var blocks = sync.Pool{New: func() any { return new(block.Block) }}

@@ -80,6 +80,8 @@ type Config struct {
 
 	// Closed, unless it is nil, returns a test for the families of a table that take no writes, or nil if all do.
 	Closed func(ids.Table) func(*schema.Family) error
+	// NeedsFlush is as in maintenance.Config.
+	NeedsFlush func(ids.Table) bool
 	// FlushCatalog returns once every commit that was made before the call is in the catalog's files.
 	FlushCatalog func(context.Context) error
 
@@ -149,7 +151,7 @@ func New(ctx context.Context, c Config) *Group {
 	})
 	tg.maintenance = maintenance.New(ctx, maintenance.Config{
 		Log: c.Log, Creator: c.Creator, Memtables: &c.Env.Memtables, Admission: tg.admission, Logger: c.Logger, Scheduler: c.Scheduler,
-		MemtableBytes: c.MemtableBytes, LogBytes: c.LogBytes, Workers: c.Workers, System: c.System,
+		MemtableBytes: c.MemtableBytes, LogBytes: c.LogBytes, Workers: c.Workers, System: c.System, NeedsFlush: c.NeedsFlush,
 	}, groupAdapter{tg})
 	tg.layout.Store(&layout{})
 	tg.totals.Store(&totals{})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/observe/heat"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/split"
@@ -74,6 +75,14 @@ func (tg *Group) TableBytes(table ids.Table) (bytes int64) {
 		bytes += tab.Size()
 	}
 	return bytes
+}
+
+// Holding measures a table's tablets here, for its size limit.
+func (tg *Group) Holding(table ids.Table) (h quota.Holding) {
+	for _, tab := range tg.tablets(table) {
+		h.Add(tab.Keys, tab.Row().Bytes, tab.Buffered())
+	}
+	return h
 }
 
 // note records how some background work went.

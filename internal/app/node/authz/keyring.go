@@ -128,6 +128,7 @@ func (k *Keyring) load(ctx context.Context) (err error) {
 	}
 	fresh := &tokens{changed, make(map[access.Hash]*access.Token, len(records))}
 	for i := range records {
+		records[i].Token.Hash = records[i].Hash
 		fresh.byHash[records[i].Hash] = &records[i].Token
 	}
 	k.tokens.Store(fresh)

@@ -24,6 +24,8 @@ const (
 	// idleFlush is how long a tablet goes unwritten before it is flushed, so that
 	// compaction learns of its deletes.
 	idleFlush = time.Minute
+	// measureEvery is how often a tablet is flushed to learn whether its table is full.
+	measureEvery = time.Second
 	// bufferShrinks is about how much smaller cells are in a file.
 	bufferShrinks = 4
 	// failurePause keeps background work that fails from spinning.
@@ -137,11 +139,17 @@ func (m *Manager) writeFrozen(r *Revision, out *Output) error {
 	r.Next.Replay.After = max(r.Next.Replay.After, r.flushed.Last())
 	r.lastFlush.buffered.Store(r.Buffered())
 	r.lastFlush.written.Store(slice.Bytes)
+	r.lastFlush.at.Store(new(time.Now()))
 	return nil
 }
 
 // lastFlush is the bytes that a tablet had in its memtables then, and what they became.
-type lastFlush struct{ buffered, written atomic.Int64 }
+type lastFlush struct {
+	buffered, written atomic.Int64
+	at                atomic.Pointer[time.Time]
+}
+
+func (f *lastFlush) age() time.Duration { return time.Since(*cmp.Or(f.at.Load(), new(time.Time))) }
 
 // shrinkage is about how much file a byte of memtable makes.
 func (f *lastFlush) shrinkage() float64 {
@@ -239,6 +247,9 @@ func (m *Manager) lockDueForFlush(shortOfMemory, alone bool) (batch []*Tablet) {
 		})
 	}
 	take(func(c flushCandidate) bool { return c.written > m.cfg.Admission.FlushAbove() })
+	if m.cfg.NeedsFlush != nil {
+		take(func(c flushCandidate) bool { return m.cfg.NeedsFlush(c.Table) && c.lastFlush.age() >= measureEvery })
+	}
 	if alone {
 		// Thousands that go idle one by one would otherwise get a file each.
 		idle := idleFlush

@@ -54,6 +54,9 @@ type Config struct {
 	LogBytes      int64 // Tablets are flushed so that recovery need replay no more.
 	Workers       int   // How many flushes, compactions and packings of memtables run at once, of each.
 	System        bool  // The group is the catalog's, and may use the last room on the storage nodes.
+
+	// NeedsFlush, unless it is nil, reports whether a table's unflushed cells might take it over its size limit.
+	NeedsFlush func(ids.Table) bool
 }
 
 // Manager maintains one group. It is safe for concurrent use.
