@@ -68,7 +68,9 @@ func schemaOf(t *schema.Table) Schema {
 
 // CreateTable makes a table, cut into tablets at the given keys.
 func (c *Client) CreateTable(ctx context.Context, s Schema, cuts ...[]byte) error {
-	request := &wire.CreateTableRequest{Name: s.Name, Cuts: wire.Cuts{}.Append(cuts...), Protected: s.Protected, NoBloomFilters: s.NoBloomFilters, TierAfter: s.TierAfter}
+	request := &wire.CreateTableRequest{
+		Name: s.Name, Cuts: wire.Cuts{}.Append(cuts...), Protected: s.Protected, NoBloomFilters: s.NoBloomFilters, TierAfter: s.TierAfter,
+	}
 	for _, f := range s.Families {
 		request.Families = append(request.Families, schema.Change{Op: schema.Create, Family: f.Name, Rule: f.Rule, Aggregate: f.Aggregate})
 	}

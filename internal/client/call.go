@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -133,8 +134,9 @@ func (r *request) encode(parts []*part) (row []byte) {
 	r.message.Urgent = (len(parts) > 1 || parts[0].write.options.Separate) && !slices.ContainsFunc(parts, func(p *part) bool {
 		return p.write.entries > 1 && !p.write.options.Separate || p.write.options.Batched
 	})
-	r.entries = 0
+	r.entries, r.message.Batch = 0, 0
 	for _, p := range parts {
+		r.message.Batch = cmp.Or(r.message.Batch, p.batch)
 		p.offset = r.entries
 		r.entries += len(p.entries)
 	}

@@ -17,6 +17,7 @@ type part struct {
 	direct       bool // Some entry may not go through a relay.
 	entries      []entry
 	cells, bytes int
+	batch        uint64 // As in wire.WriteRequest.
 	// overflow is the entries that are not sent until the outcome of the others is known: all from
 	// the first that did not fit, and those of a row from the first that needs a later timestamp.
 	overflow  []entry

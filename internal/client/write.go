@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -142,6 +143,7 @@ type write struct {
 	wide     bool     // An attempt has had enough small parts for relays. Those that are sent again may then be few.
 	retry    retry
 	redials  redials
+	batch    uint64  // As in wire.WriteRequest. Zero until some entries have not fitted in their part.
 	failures []error // Nil until there is one.
 
 	insistsUntil time.Time // Zero unless it is veryWide.
@@ -174,6 +176,7 @@ func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
 	w.refusal, w.busy, w.retry, w.redials, w.failures = nil, lastBusy{}, retry{}, redials{}, nil
 	w.options, w.acknowledged, w.wide, w.insistsUntil, w.crowd = WriteOptions{}, nil, false, time.Time{}, crowding{}
+	w.batch = 0
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
 	}
@@ -430,6 +433,12 @@ func (w *write) cut(m *locate.Map) {
 		p.add(e)
 	}
 	w.pending = left
+	for _, p := range w.cutParts {
+		if w.batch == 0 && len(p.overflow) > 0 {
+			w.batch = rand.Uint64() | 1
+		}
+		p.batch = w.batch
+	}
 }
 
 func (w *write) newPart(to destination) *part {

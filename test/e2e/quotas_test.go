@@ -243,3 +243,17 @@ func TestATablesSizeIsMeasuredAndNotGuessed(t *testing.T) {
 	r.must(put("noise", noise(1, 3<<20)))
 	eventually(t, "the table is full", func() bool { return errors.Is(put("noise-too", nil), api.ErrPrecondition) })
 }
+
+// B314. The client sends this batch in several requests.
+func TestOneCallOfAnySizePassesATokensLimit(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	c := r.token("acme", api.Grants{Admin: []string{rigTable}, BytesPerSecond: 1})
+	ctx, cancel := context.WithTimeout(r.ctx, 30*time.Second)
+	defer cancel()
+	var batch api.Batch
+	for i := range 10 {
+		batch.Add(fmt.Append(nil, i), api.Put("f", nil, 1, make([]byte, 1<<20)))
+	}
+	r.must(r.connectAs(c).Table(rigTable).Write(ctx, &batch))
+	equal(t, "it is paid for", r.inDebt(c), true)
+}

@@ -30,7 +30,7 @@ const (
 // that it has not called lately, and more only while a tablet is away. The pauses make those last through a recovery.
 var pauses = [...]time.Duration{0, 0, 0, 300 * time.Millisecond, 0, 1500 * time.Millisecond, 0, 6 * time.Second, 0}
 
-var errUnconfirmed = errs.New(errs.Unreachable, "not sent: its tablet was away for too long, or the caller was slow to follow a redirect")
+var errUnconfirmed = errs.New(errs.Unreachable, "not sent: its tablet was away or refused it for too long, or the caller was slow to follow a redirect")
 
 // conversation is a write that lasts for several requests. At any time it has either one request, in respond, or one question that has been sent.
 type conversation struct {

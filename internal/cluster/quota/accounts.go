@@ -185,6 +185,7 @@ type bucket struct {
 	ledger  *Ledger
 	token   string
 	waiting atomic.Int32
+	batches batches
 
 	mu      sync.Mutex // Guards the fields below.
 	debt    float64

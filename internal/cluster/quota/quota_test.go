@@ -157,3 +157,21 @@ func TestATableDoesNotShrinkWhileATabletIsAway(t *testing.T) {
 		count("long after the last whole count", 1, 1)
 	})
 }
+
+// B314.
+func TestOnlyAnAdmittedBatchGoesOnInDebtAndNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := bearer(t.Context(), "mine", access.Grants{BytesPerSecond: 1})
+		account, passed := new(Ledger).Account(ctx), map[uint64]int{}
+		for range 100 {
+			for _, batch := range []uint64{7, 8, 0} {
+				if _, err := account.AdmitPart(ctx, batch, 1, 250<<20); err == nil {
+					passed[batch]++
+				}
+			}
+		}
+		if len(passed) != 1 || passed[7] != 17 {
+			t.Errorf("the parts that passed, by batch, are %v: only the first part and 4 GiB more of its batch should", passed)
+		}
+	})
+}

@@ -42,6 +42,9 @@ type WriteRequest struct {
 
 	// Urgent keeps the write from waiting to share a sync, as a large one otherwise may.
 	Urgent bool `cbor:"5,keyasint,omitempty"`
+	// Batch, unless it is zero, is random, and the same in all the requests into which a client has cut one write.
+	// Only the first of them waits for its token's limit. Servers of cluster version 5 ignore it.
+	Batch uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // WriteReply acknowledges every entry that it does not list.
