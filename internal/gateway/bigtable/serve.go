@@ -50,7 +50,8 @@ func ServeTLS(
 	pool, slow := new(rowcodec.Pool), new(slowServers)
 	s.RegisterService(dataService(), admission.PerCaller(func(c *client.Client) any { return &dataServer{client: c, pool: pool, slow: slow} }))
 	s.MergeCalls((&merger{host, pool, slow}).merge, bigtablepb.Bigtable_MutateRow_FullMethodName, bigtablepb.Bigtable_MutateRows_FullMethodName)
-	s.RegisterService(only(adminpb.BigtableTableAdmin_ServiceDesc, adminCalls), admission.PerCaller(func(c *client.Client) any { return &adminServer{client: c, host: host} }))
+	s.RegisterService(only(adminpb.BigtableTableAdmin_ServiceDesc, adminCalls),
+		admission.PerCaller(func(c *client.Client) any { return &adminServer{client: c, host: host} }))
 	s.RegisterService(only(adminpb.BigtableInstanceAdmin_ServiceDesc, instanceCalls),
 		admission.PerCaller(func(c *client.Client) any { return &instanceServer{client: c, host: host} }))
 	healthy := health.NewServer()
