@@ -10,7 +10,7 @@ Only compressed bytes bounded a fetch, and only the messages' own bytes what was
 
 ## Fix
 
-A fetch is decompressed up to 16 times its size, and the rest is fetched again. Held batches are decoded in pieces of 2 MiB, only a few ahead of their writing.
+A fetch is decompressed up to 16 times its size, and the rest is fetched again. Held batches are decoded in pieces of 2 MiB, only a few ahead of their writing. The decoding of one message stops when it has more fields than a write can hold.
 
 ## Test
 

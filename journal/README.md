@@ -708,3 +708,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2313](2313-b313-inherited-debt.md) B313: a new token had the debt of an old one of its name
 - [2315](2315-b315-errors-hid-the-limit.md) B315: errors hid the limit that caused them
 - [2314](2314-b314-large-call-failed-in-part.md) B314: a limited token's large call failed in part
+- [2335](2335-b335-a-silent-first-broker.md) B335: A Kafka bridge could not start while its first broker was frozen

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"log/slog"
+	"net"
 	"runtime"
 	"strings"
 	"testing"
@@ -135,4 +136,16 @@ func TestBugBridgesWithOtherMappingsShareNoDefaultGroup(t *testing.T) {
 
 	r.send(kafka.publish, "c", 20, "c")
 	r.bridge("%s", other).until("a mended mapping takes the group over", func() bool { return r.having("c") == 20 })
+}
+
+// B335.
+func TestBugABridgeStartsThoughItsFirstBrokerIsSilent(t *testing.T) {
+	t.Parallel()
+	kafka, r := startKafka(t, kafkaOptions{}), newSmallRig(t)
+	silent, err := net.Listen("tcp", testkit.Addr(t))
+	testkit.Check(t, err)
+	defer func() { _ = silent.Close() }()
+	b := r.bridge("%s --group g", strings.Replace(kafka.command(), kafka.addr, silent.Addr().String()+","+kafka.addr, 1))
+	r.send(kafka.publish, "a", 1, "a")
+	b.until("it writes", func() bool { return b.written() == 1 })
 }

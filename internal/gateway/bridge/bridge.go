@@ -202,7 +202,16 @@ type arrival struct {
 	received time.Time
 }
 
-// receive takes room for each batch, until that is acknowledged.
+// take holds room until the batch is acknowledged. It reports false if ctx ends first.
+func (a *arrival) take(ctx context.Context, room *semaphore.Weighted, bytes int) bool {
+	ack := a.Ack
+	a.Ack = func() {
+		ack()
+		room.Release(int64(bytes))
+	}
+	return room.Acquire(ctx, int64(bytes)) == nil
+}
+
 func receive(ctx context.Context, from Source, room *semaphore.Weighted, held chan<- arrival) error {
 	defer close(held)
 	for {
@@ -212,17 +221,12 @@ func receive(ctx context.Context, from Source, room *semaphore.Weighted, held ch
 		} else if err != nil {
 			return err
 		}
-		a, bytes := arrival{batch, time.Now()}, int64(0)
+		a, bytes := arrival{batch, time.Now()}, 0
 		for i := range batch.Messages {
 			m := &batch.Messages[i]
-			bytes += int64(len(m.Topic) + len(m.Key) + len(m.Value) + messageOverheadBytes)
+			bytes += len(m.Topic) + len(m.Key) + len(m.Value) + messageOverheadBytes
 		}
-		bytes = min(max(bytes, heldBytes/heldBatches), heldBytes)
-		a.Ack = func() {
-			batch.Ack()
-			room.Release(bytes)
-		}
-		if room.Acquire(ctx, bytes) != nil || !send(ctx, held, a) {
+		if !a.take(ctx, room, min(max(bytes, heldBytes/heldBatches), heldBytes)) || !send(ctx, held, a) {
 			return nil
 		}
 	}

@@ -140,3 +140,13 @@ func TestPeersEndOnTheLastMessageAndRepeatOnlyWhatIsDeliveredAgain(t *testing.T)
 		}
 	}
 }
+
+func TestAMessageWithMoreFieldsThanAWriteHoldsIsNotDecodedWhole(t *testing.T) {
+	m, err := mapping.New("{time}", "", "", mapping.Times{})
+	testkit.Check(t, err)
+	wide := Message{Value: []byte(`{"time":"2020-01-01T00:00:00Z","v":[1` + strings.Repeat(",1", maxFields) + "]}")}
+	f := (&Bridge{Options: Options{Mapping: m}}).decode(arrival{Batch: Batch{Messages: []Message{wide}}})
+	if f.why[0] == nil || !strings.Contains(f.why[0].Error(), "fields") {
+		t.Errorf("it has %d columns, and the reason %v", len(f.columns), f.why[0])
+	}
+}

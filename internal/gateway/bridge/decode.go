@@ -11,14 +11,21 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/gateway/mapping"
+	"github.com/terntables/tern/internal/model/cell"
 )
 
 const (
 	// flightBytes ends a flight. A row can take many times the memory of its message, at fieldBytes for each column.
 	flightBytes = 2 << 20
 	fieldBytes  = 48
+	// decodedBytes bounds the flights that wait for a round, or are in one.
+	decodedBytes = 32 << 20
+	// maxFields ends the decoding of a message that no write could hold. Some fields make no cell.
+	maxFields = cell.MaxMutations * 5 / 4
 	// keptColumns is the number over which a flight's memory is not worth pooling.
 	keptColumns = 2 * flightBytes / fieldBytes
 )
@@ -37,6 +44,7 @@ var (
 type flight struct {
 	arrival
 	*rows
+	bytes int // That the rows take.
 }
 
 // rows is what a flight's messages are mapped to.
@@ -84,7 +92,10 @@ func (b *Bridge) takeDecoder() *decoder {
 		return d
 	}
 	uses := func(name []byte) bool { return slices.Contains(b.Mapping.Required(), string(name)) }
-	return &decoder{mapper: b.Mapping.NewMapper(), usesTopic: uses(topicField), usesKey: uses(keyField), usesTime: uses(timeField)}
+	return &decoder{
+		mapper: b.Mapping.NewMapper(), json: mapping.JSON{MaxFields: maxFields},
+		usesTopic: uses(topicField), usesKey: uses(keyField), usesTime: uses(timeField),
+	}
 }
 
 // decodeAll decodes several batches at once, and passes their flights on in order.
@@ -104,9 +115,10 @@ func (b *Bridge) decodeAll(ctx context.Context, held <-chan arrival, decoded cha
 			}()
 		}
 	}()
+	room := semaphore.NewWeighted(decodedBytes)
 	for flights := range batches {
 		for f := range flights {
-			if !send(ctx, decoded, f) {
+			if !f.take(ctx, room, min(f.bytes, decodedBytes)) || !send(ctx, decoded, f) {
 				return ctx.Err()
 			}
 		}
@@ -133,8 +145,8 @@ func (b *Bridge) flights(rest arrival) iter.Seq[*flight] {
 func (b *Bridge) decode(a arrival) *flight {
 	d, r := b.takeDecoder(), spareRows.Get().(*rows)
 	defer b.decoders.Put(d)
-	cutoff := b.expiry.Before(b.family)
-	for i, size := 0, 0; i < len(a.Messages) && size < flightBytes; i++ {
+	cutoff, size := b.expiry.Before(b.family), 0
+	for i := 0; i < len(a.Messages) && size < flightBytes; i++ {
 		row, err := d.rowOf(&a.Messages[i], b.Topics)
 		if err != nil {
 			r.rows, r.why = append(r.rows, mapping.Row{}), append(r.why, err)
@@ -159,7 +171,7 @@ func (b *Bridge) decode(a arrival) *flight {
 	if len(r.rows) < len(a.Messages) {
 		a.Batch = Batch{Messages: a.Messages[:len(r.rows)], Ack: func() {}}
 	}
-	return &flight{a, r}
+	return &flight{a, r, size}
 }
 
 func (d *decoder) rowOf(m *Message, topics []Topic) (_ mapping.Row, err error) {

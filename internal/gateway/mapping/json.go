@@ -19,6 +19,8 @@ const (
 // JSON finds the fields of JSON objects. Those of nested objects and arrays are named by their paths, as gps.lat and
 // tyres.0 are. Numbers and booleans stay as they are written. The zero value is ready, and is not safe for concurrent use.
 type JSON struct {
+	MaxFields int // Unless it is zero, an object with more is refused.
+
 	decoder jsontext.Decoder
 	input   bytes.Buffer
 	names   [][]byte // By position, those of earlier records. They never change, so records with the same names share them.
@@ -86,6 +88,9 @@ func (j *JSON) member() error {
 		return errors.New("its paths are too long for its size")
 	}
 	at := len(j.fields)
+	if j.MaxFields > 0 && at >= j.MaxFields {
+		return fmt.Errorf("it has over %d fields", j.MaxFields)
+	}
 	for len(j.names) <= at {
 		j.names = append(j.names, nil)
 	}

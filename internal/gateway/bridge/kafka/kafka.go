@@ -13,6 +13,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
@@ -72,13 +73,7 @@ func Open(ctx context.Context, o Options) (*Source, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, bridge.StartTimeout)
 	defer cancel()
-	var why error // An attempt that was cut short says less than the one before.
-	if backoff.While(ctx, func(err error) bool { return !isLasting(err) }, func() error {
-		if err := s.member.Load().client.Ping(ctx); why == nil || ctx.Err() == nil {
-			why = err
-		}
-		return why
-	}) != nil {
+	if why := reachAny(ctx, s.member.Load().client.SeedBrokers()); why != nil {
 		s.stop()
 		s.Close()
 		return nil, fmt.Errorf("cannot use Kafka at %s: %w", strings.Join(o.Brokers, ","), why)
@@ -91,6 +86,35 @@ func Open(ctx context.Context, o Options) (*Source, error) {
 		go s.watchLag(s.life)
 	}
 	return s, nil
+}
+
+// reachAny asks the brokers side by side, so that one which is silent does not use up the others' time.
+func reachAny(ctx context.Context, brokers []*kgo.Broker) (why error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan error, len(brokers))
+	for _, broker := range brokers {
+		go func() { answers <- reach(ctx, broker) }()
+	}
+	for range brokers {
+		err := <-answers
+		if err == nil {
+			return nil
+		} else if why == nil || isLasting(err) {
+			why = err
+		}
+	}
+	return why
+}
+
+func reach(ctx context.Context, broker *kgo.Broker) error {
+	var why error // An attempt that was cut short says less than the one before.
+	return backoff.While(ctx, func(err error) bool { return !isLasting(err) }, func() error {
+		if _, err := broker.Request(ctx, &kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{}}); why == nil || ctx.Err() == nil {
+			why = err
+		}
+		return why
+	})
 }
 
 func (s *Source) clientOptions() ([]kgo.Opt, error) {
