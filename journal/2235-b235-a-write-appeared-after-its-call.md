@@ -18,6 +18,8 @@ Two simpler ways were rejected. If every read waited for all that is queued, eac
 
 `TestARowDoesNotChangeAfterItsWriteHasReturned`: puts, deletes and appends, cancelled and timed out, read by a get and a count.
 
+`TestNoVersionComesBackWhenADeleteOutlivesItsCaller` needed a read of such a row to be answered before the disks came back, which is this bug. It now lets them come back a second after that read has begun, and requires the same versions.
+
 ## Cost
 
-While a log cannot be synced, reads of the rows of given-up writes wait with it. Other rows are read as before. Each write takes a lock twice more, and each read looks through the writes that are under way.
+While a log cannot be synced, reads of the rows of given-up writes wait with it (B353). Other rows are read as before. Each write takes a lock twice more, and each read looks through the writes that are under way.

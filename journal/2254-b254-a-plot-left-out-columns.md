@@ -10,7 +10,9 @@ The columns were taken from the page of rows that is shown, which has 50 rows of
 
 ## Fix
 
-A scan without values lists the columns of the whole stretch. Each is then judged by its own first and last 50 rows: it is charted if half have numbers, and named if any has. Beyond 500 columns the list ends in an ellipsis.
+One scan of the stretch counts each column's numbers. It is charted if half its cells have one, and named if any has. If the scan passes 1,000 columns or 3 s, the list ends in an ellipsis.
+
+The first fix listed the columns without values, and then sampled each at both ends. An independent test of it found that 200 sparse columns cost 400 whole scans, so the plot timed out, and that a column with words at both ends was still left out.
 
 ## Test
 
@@ -18,4 +20,4 @@ A scan without values lists the columns of the whole stretch. Each is then judge
 
 ## Cost
 
-One more scan of the stretch, whose keys reach the master, and two short reads for each column.
+One more scan of the stretch, whose cells reach the master.

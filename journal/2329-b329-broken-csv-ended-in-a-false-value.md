@@ -10,7 +10,7 @@ Each piece held back its last two bytes, so that JSON is cut within a line. In C
 
 ## Fix
 
-Pieces of CSV end with a row. A server that dies while the network has only a part of a piece can still cut a line: only HTTP's framing shows that.
+Pieces of CSV end with a row. What is left is B352.
 
 ## Test
 

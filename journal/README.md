@@ -709,3 +709,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2315](2315-b315-errors-hid-the-limit.md) B315: errors hid the limit that caused them
 - [2314](2314-b314-large-call-failed-in-part.md) B314: a limited token's large call failed in part
 - [2335](2335-b335-a-silent-first-broker.md) B335: A Kafka bridge could not start while its first broker was frozen
+- [2352](2352-b352-csv-is-cut-within-a-value.md) B352: an answer in CSV can be cut within a value
+- [2353](2353-b353-a-stuck-write-holds-up-its-row.md) B353: a write that cannot be synced holds up reads of its row

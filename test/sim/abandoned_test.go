@@ -53,3 +53,20 @@ func TestARowDoesNotChangeAfterItsWriteHasReturned(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAWriteThatCannotBeSyncedHoldsUpScansThatEndBeforeIt(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "old")
+		for _, n := range st.stores {
+			defer n.Disk().Stall()()
+		}
+		st.requireUnknown(st.admin.Table(notes).Apply(st.within(200*time.Millisecond), []byte("b"), note("stuck")))
+		for _, err := range st.admin.Table(notes).Scan(st.within(2*time.Second), tern.All(), tern.Limit(1)) {
+			if errors.Is(err, context.DeadlineExceeded) {
+				testkit.KnownBug(t, 353)("the scan got %v", err)
+				return
+			}
+			st.must(err)
+		}
+	})
+}

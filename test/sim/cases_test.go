@@ -395,9 +395,12 @@ func TestNoVersionComesBackWhenADeleteOutlivesItsCaller(t *testing.T) {
 			t.Errorf("a delete that could not be synced gave %v", err)
 		}
 		time.Sleep(4 * time.Second)
+		// A read of the row waits for the delete. One of its neighbour lets the tablet's horizon pass the older version meanwhile.
+		_, err := table.Get(st.within(time.Second), []byte("b"))
+		st.must(err)
+		time.AfterFunc(time.Second, all(resume...))
 		before := versions()
-		all(resume...)()
-		time.Sleep(4 * time.Second)
+		time.Sleep(5 * time.Second)
 		if after := versions(); !slices.Equal(after, []tern.Timestamp{older}) || !slices.Contains(before, older) {
 			t.Errorf("the versions were %v before the delete of %v landed, and %v after", before, newer, after)
 		}

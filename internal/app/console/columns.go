@@ -5,9 +5,8 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
+	"time"
 
-	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
@@ -16,15 +15,14 @@ import (
 	"github.com/terntables/tern/internal/model/reduce"
 )
 
-// maxColumns bounds those that a plot looks into. It says if there are more.
-const maxColumns = 500
+// These bound a plot's search for its columns. It says if it has not seen all.
+const (
+	maxColumns    = 1000
+	surveyTimeout = plotTimeout / 3
+)
 
-// column is one that a plot's stretch of time has, with the counts of a sample of its cells.
-type column struct {
-	name              string
-	family, qualifier []byte
-	cells, numbers    int
-}
+// tally counts a column's cells.
+type tally struct{ cells, numbers int }
 
 // eachCell is a client.Sink that may be shown a cell twice.
 type eachCell func(*cell.Cell) error
@@ -41,62 +39,34 @@ func (visit eachCell) Cells(s block.Span) (err error) {
 func (eachCell) Whole(*keys.Range) error { return nil }
 func (eachCell) Restart() error          { return nil }
 
-// numericColumns returns, in order, those of which at least half the first and last cells in a stretch of time hold a number, and those of which fewer do.
+// numericColumns returns, in order, those of which at least half the cells in a stretch of time hold a number, and those of which fewer do.
 func numericColumns(ctx context.Context, table *client.Table, rows keys.Set, times filter.Tree, held reduce.Number) (mostly, partly []string, _ error) {
-	columns, more, err := columnsOf(ctx, table, rows, times)
-	if err != nil {
-		return nil, nil, err
-	}
-	err = parallel.Try(ctx, maxQuestions, columns, func(ctx context.Context, c *column) error { return c.sample(ctx, table, rows, times, held) })
-	for _, c := range columns {
-		if c.numbers > 0 && 2*c.numbers >= c.cells {
-			mostly = append(mostly, c.name)
-		} else if c.numbers > 0 {
-			partly = append(partly, c.name)
-		}
-	}
-	if more {
-		partly = append(partly, "…")
-	}
-	return mostly, partly, err
-}
-
-// columnsOf returns them in order, and whether there are over maxColumns.
-func columnsOf(ctx context.Context, table *client.Table, rows keys.Set, times filter.Tree) (_ []*column, more bool, _ error) {
-	found := map[string]*column{}
+	columns, began := map[string]*tally{}, time.Now()
 	var name []byte
-	where := &filter.Tree{Op: filter.Chain, Parts: []filter.Tree{times, {Op: filter.ColumnLimit, Count: 1}, {Op: filter.StripValue}}}
-	_, err := table.Read(ctx, client.Query{Ranges: rows, Filter: where}, eachCell(func(c *cell.Cell) error {
-		if name = append(append(append(name[:0], c.Family...), ':'), c.Qualifier...); found[string(name)] != nil {
-			return nil
+	_, err := table.Read(ctx, client.Query{Ranges: rows, Filter: &times, Reverse: true}, eachCell(func(c *cell.Cell) error {
+		name = append(append(append(name[:0], c.Family...), ':'), c.Qualifier...)
+		seen := columns[string(name)]
+		if seen == nil {
+			seen = new(tally)
+			columns[string(name)] = seen
 		}
-		if more = len(found) == maxColumns; more {
+		if _, ok := held.In(c.Value); ok {
+			seen.numbers++
+		}
+		if seen.cells++; len(columns) > maxColumns || time.Since(began) > surveyTimeout {
 			return errPageFull
 		}
-		found[string(name)] = &column{name: keys.Escape(name), family: slices.Clone(c.Family), qualifier: slices.Clone(c.Qualifier)}
 		return nil
 	}))
+	for _, column := range slices.Sorted(maps.Keys(columns)) {
+		if seen := columns[column]; 2*seen.numbers >= seen.cells {
+			mostly = append(mostly, keys.Escape([]byte(column)))
+		} else if seen.numbers > 0 {
+			partly = append(partly, keys.Escape([]byte(column)))
+		}
+	}
 	if errors.Is(err, errPageFull) {
-		err = nil
+		return mostly, append(partly, "…"), nil
 	}
-	return slices.SortedFunc(maps.Values(found), func(a, b *column) int { return strings.Compare(a.name, b.name) }), more, err
-}
-
-func (c *column) sample(ctx context.Context, table *client.Table, rows keys.Set, times filter.Tree, held reduce.Number) error {
-	where := &filter.Tree{Op: filter.Chain, Parts: []filter.Tree{
-		{Op: filter.ColumnRange, Text: c.family, Range: keys.Single(c.qualifier)}, times, {Op: filter.ColumnLimit, Count: pageRows},
-	}}
-	count := eachCell(func(found *cell.Cell) error {
-		if _, ok := held.In(found.Value); ok {
-			c.numbers++
-		}
-		c.cells++
-		return nil
-	})
-	for _, reverse := range []bool{false, true} {
-		if _, err := table.Read(ctx, client.Query{Ranges: rows, Filter: where, Reverse: reverse, Limit: pageRows}, count); err != nil {
-			return err
-		}
-	}
-	return nil
+	return mostly, partly, err
 }

@@ -23,7 +23,7 @@ func TestAPlotChartsOrNamesEveryColumnWithNumbers(t *testing.T) {
 			put(fmt.Sprint("a", i), "ok")
 		}
 		put("speed", "61")
-		put("state", map[bool]string{false: "parked", true: "3"}[minute == 0])
+		put("state", map[bool]string{false: "parked", true: "3"}[minute == 200])
 		if minute == 180 {
 			put("fuel", "80")
 		}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/csv"
 	"encoding/json"
 	"net/http/httptest"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 type fixedClock struct {
@@ -59,6 +61,16 @@ func TestOnlyARowThatIsTooWideToHoldIsSentInPieces(t *testing.T) {
 			var row struct{ Cells []struct{} }
 			testkit.Check(t, json.Unmarshal(sent.Body.Bytes(), &row))
 			testkit.Equal(t, "its cells", len(row.Cells), n)
+		}
+	}
+}
+
+// A connection can end after any byte that was sent.
+func TestBugCSVThatIsCutWithinAPieceParses(t *testing.T) {
+	line := string(rowtext.AppendCellCSV(nil, &cell.Cell{Row: []byte("k"), Family: []byte("f"), Value: []byte("120")}))
+	for end := 1; end < len(line)-1; end++ {
+		if _, err := csv.NewReader(strings.NewReader(rowtext.CellHeader + line[:end])).ReadAll(); err == nil {
+			testkit.KnownBug(t, 352)("the cut line %q parses", line[:end])
 		}
 	}
 }

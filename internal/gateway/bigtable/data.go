@@ -63,8 +63,7 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	w := s.pool.Writer(stream.SendMsg, maxRowBytesFor(ctx))
 	defer s.pool.PutWriter(w)
 	w.Charge(charge.Of(ctx))
-	// Google's Python client resumes after the key that begins a row's last response. Its Java client refuses a key within a cell.
-	if strings.Contains(admission.HeaderOf(ctx).UserAgent, "grpc-python") {
+	if needsRepeatedKey(ctx) {
 		w.RepeatKey()
 	}
 	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
@@ -100,6 +99,13 @@ func maxRowBytesFor(ctx context.Context) int {
 		return cell.MaxRowBytes
 	}
 	return rowcodec.SplitRowBytes
+}
+
+// needsRepeatedKey reports whether the caller is Google's Python data client, which resumes after the key that begins
+// a row's last response. Other clients refuse a key within a cell, Python's classic one before 2.46 too.
+func needsRepeatedKey(ctx context.Context) bool {
+	h := admission.HeaderOf(ctx)
+	return strings.Contains(h.UserAgent, "grpc-python") && strings.Contains(h.Library, "-data")
 }
 
 // featuresOf returns what the caller says it can understand. A header that we

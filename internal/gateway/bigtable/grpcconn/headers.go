@@ -27,7 +27,7 @@ type Header struct {
 	Timeout time.Duration // Zero if there is none.
 
 	Authorization, UserAgent, Encoding string
-	Features, ResourcePrefix           string // These two are Bigtable's.
+	Features, ResourcePrefix, Library  string // These three are Google's.
 }
 
 // Plain reports whether the caller says that it compresses nothing.
@@ -35,7 +35,7 @@ func (h *Header) Plain() bool { return h.Encoding == "" || h.Encoding == "identi
 
 // Size is how many bytes it holds.
 func (h *Header) Size() int {
-	return len(h.Method) + len(h.Authorization) + len(h.UserAgent) + len(h.Encoding) + len(h.Features) + len(h.ResourcePrefix)
+	return len(h.Method) + len(h.Authorization) + len(h.UserAgent) + len(h.Encoding) + len(h.Features) + len(h.ResourcePrefix) + len(h.Library)
 }
 
 // headerBlock is a call whose headers are being decoded.
@@ -69,6 +69,8 @@ func (b *headerBlock) add(f hpack.HeaderField) {
 		join(&b.Authorization, f.Value)
 	case "user-agent":
 		join(&b.UserAgent, f.Value)
+	case "x-goog-api-client":
+		join(&b.Library, f.Value)
 	case "bigtable-features":
 		join(&b.Features, f.Value)
 	case "google-cloud-resource-prefix":
