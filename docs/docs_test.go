@@ -136,23 +136,21 @@ func TestNamedTestsAndIdentifiersExist(t *testing.T) {
 }
 
 func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
-	marked := regexp.MustCompile(`func (Test\w+)\(t \*testing.T\) \{\n(?:\t.*\n|\n)*?\t.*testkit\.KnownBug\(t, (\d+)\)`)
-	rows := map[string]string{}
-	for _, row := range regexp.MustCompile(`(?m)^\| \[?B(\d+).*`).FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
-		rows[row[1]] = row[0]
+	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	listed, tested := map[string]bool{}, map[string]bool{}
+	for _, line := range regexp.MustCompile(`(?m)^- B(\d+): `).FindAllStringSubmatch(issues, -1) {
+		listed[line[1]] = true
 	}
-	open := map[string]bool{}
+	marked := regexp.MustCompile(`testkit\.KnownBug\([\w.]+, (\d+)\)`)
 	for _, file := range glob("*_test.go", "*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go", "*/*/*/*/*_test.go", "*/*/*/*/*/*_test.go") {
-		for _, test := range marked.FindAllStringSubmatch(read(t, file), -1) {
-			name, bug := test[1], test[2]
-			open[bug] = true
-			if !strings.Contains(rows[bug], "`"+name+"`") {
-				t.Errorf("the known issues do not name %s under B%s", name, bug)
+		for _, mark := range marked.FindAllStringSubmatch(read(t, file), -1) {
+			if tested[mark[1]] = true; !listed[mark[1]] {
+				t.Errorf("%s expects B%s, which the README's known issues lack", file, mark[1])
 			}
 		}
 	}
-	for bug := range rows {
-		if !open[bug] {
+	for bug := range listed {
+		if !tested[bug] {
 			t.Errorf("B%s is a known issue, and no test is expected to fail for it", bug)
 		}
 	}

@@ -64,4 +64,4 @@ The floods were measured with the early flush that was then taken out, and not a
   | `replay.maxWorkerStall` | Leaves a stuck recovery worker. |
   | The gateway's watch on its own pauses | Keeps a write that was given up from landing late. |
 
-- **B61, B68, B69, B82, B83, B87, B123 and B125** keep their tests and their lines in the [known issues](../docs/known-issues.md). B141 is no longer there.
+- **B61, B68, B69, B82, B83, B87, B123 and B125** keep their tests and their lines in the [known issues](../README.md#known-issues). B141 is no longer there.

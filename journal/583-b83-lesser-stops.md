@@ -2,7 +2,7 @@
 
 ## How it showed
 
-These were admitted in the documents. The [known issues](../docs/known-issues.md) have any that are left.
+These were admitted in the documents. The [known issues](../README.md#known-issues) have any that are left.
 
 **A drop of rows was overtaken without end.** A client whose requests took 0.9 s to arrive never got a drop through while a nearer client kept dropping other rows of the same tablet.
 

@@ -392,10 +392,12 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [261](261-a-package-for-each-scenario.md) The benchmarks: a package for each scenario, and tests that do not mind a busy machine
 - [770](770-wrong-clocks-on-real-processes.md) Wrong clocks, reboots and lying disks on real processes
 - [760](760-one-queue-for-all-tests.md) One queue for all tests, and what a shared machine did to it
+- [1041](1041-record-of-the-known-issues-of-0.1.0.md) The known issues of 0.1.0
+- [2000](2000-record-of-every-known-bug.md) Every known bug since 0.1.0, and its state
 
 ## Bugs, by number
 
-Each entry says how the bug showed, its cause, the fix, the test and the cost. The [known issues](../docs/known-issues.md) have those that are open.
+Each entry says how the bug showed, its cause, the fix, the test and the cost. The [known issues](../README.md#known-issues) have those that are open.
 
 - [504](504-b4-described-rule-not-in-force.md) B4: a rule was described before it was in force
 - [513](513-b13-dropped-table-still-served.md) B13: a table that "did not exist" was still served

@@ -1,0 +1,1 @@
+# Every known bug since 0.1.0
