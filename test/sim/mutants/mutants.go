@@ -351,7 +351,7 @@ var mutants = []mutant{
 	},
 	{
 		"call a share refused without cancelling it", "internal/tabletserver/relay/receiver.go",
-		"Cancel(request.BootID, request.Share)", "Cancel(request.BootID, late.Name{})",
+		"Cancel(ctx, request.BootID, request.Share)", "Cancel(ctx, request.BootID, late.Name{})",
 		[]string{"TestARelayedWriteThatIsRefusedNeverLands"},
 	},
 	{
