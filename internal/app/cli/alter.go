@@ -182,7 +182,7 @@ func (a *alteration) refuseWipe(ctx context.Context, c *tern.Client, table *sche
 		for _, t := range f.Rule.ExpiresBeyond(table.Families.Find([]byte(f.Name)).Rule) {
 			switch most, err := wipes(ctx, c.Table(a.table), f.Name, t); {
 			case err != nil:
-				return fmt.Errorf("nothing was changed, since family %s cannot be read to see what its rule would delete (%w): to set it all the same, add --force",
+				return fmt.Errorf("nothing was changed, since family %s cannot be read through to see what its rule would delete (%w): to set it all the same, add --force",
 					f.Name, err)
 			case most:
 				return fmt.Errorf("the rule would delete most of the history in family %s, so nothing was changed: if that is meant, add --force", f.Name)

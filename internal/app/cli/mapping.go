@@ -23,18 +23,21 @@ const (
 
 // mappingFlags are those that import and the bridges share.
 type mappingFlags struct {
-	cmd               *cobra.Command
-	key, time, family string
-	unit, zone, order string
-	dryRun, keepCase  bool
-	maxBad            uint32
+	cmd                 *cobra.Command
+	key, time, family   string
+	unit, zone, order   string
+	dryRun              bool
+	keepCase, lowerCase bool
+	maxBad              uint32
 }
 
 func addMapping(cmd *cobra.Command) *mappingFlags {
 	f, flags := &mappingFlags{cmd: cmd}, cmd.Flags()
 	flags.StringVar(&f.key, "key", "", "make each row's key from its fields by this `TEMPLATE`, such as '{device}#{time}' or '{device}#{seq:10}'")
 	flags.StringVar(&f.time, "time", "", "the `FIELD` that is the cells' timestamp, or none (default: the time in --key, or else a file's time or timestamp)")
-	flags.BoolVar(&f.keepCase, "keep-case", false, "name each column just as its field is named, whatever columns the table has")
+	flags.BoolVar(&f.keepCase, "keep-case", false, "name each column just as its field is named, also from CSV")
+	flags.BoolVar(&f.lowerCase, "lower-case", false, "name each column in lower case, from any format")
+	cmd.MarkFlagsMutuallyExclusive("keep-case", "lower-case")
 	flags.StringVar(&f.family, "family", "", "the `FAMILY` whose columns the other fields become (default: the table's only one)")
 	flags.StringVar(&f.unit, "time-unit", "", "the `UNIT` of timestamps that are bare numbers: s, ms, us or ns since 1970, or excel for a spreadsheet's days")
 	flags.StringVar(&f.zone, "time-zone", "", "the `ZONE` of timestamps that name none, such as UTC, Europe/Berlin or +02:00")
@@ -53,11 +56,13 @@ func (f *mappingFlags) parse() (*mapping.Mapping, mapping.Times, error) {
 	if f.cmd.Flags().Changed("key") {
 		m, err := mapping.New(f.key, f.time, f.family, times)
 		if err == nil && f.keepCase {
-			m.KeepCase()
+			m.SetCase(mapping.KeepCase)
+		} else if err == nil && f.lowerCase {
+			m.SetCase(mapping.LowerCase)
 		}
 		return m, times, err
 	}
-	for _, name := range []string{"time", "family", "keep-case", "max-bad"} {
+	for _, name := range []string{"time", "family", "keep-case", "lower-case", "max-bad"} {
 		if f.cmd.Flags().Changed(name) {
 			return nil, times, errors.New("--" + name + " needs a template for the rows' keys, such as --key '{device}#{time}'")
 		}

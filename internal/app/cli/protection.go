@@ -98,7 +98,7 @@ func wipes(ctx context.Context, table *tern.Table, family string, t schema.Thres
 	return !keeps, err
 }
 
-// hasVersions reports whether some column has so many versions, among the first cells that a filter lets through.
+// hasVersions reports whether some column has so many versions, among the cells that a filter lets through. It fails if those are too many to tell.
 func hasVersions(ctx context.Context, table *tern.Table, filter tern.Filter, versions int) (bool, error) {
 	var key, qualifier []byte
 	seen, inColumn := 0, 0
@@ -114,11 +114,13 @@ func hasVersions(ctx context.Context, table *tern.Table, filter tern.Filter, ver
 		}
 		seen++
 		inColumn++
-		if inColumn == versions || seen == sampledCells {
-			break
+		if inColumn == versions {
+			return true, nil
+		} else if seen > sampledCells {
+			return false, fmt.Errorf("it has over %d cells", sampledCells)
 		}
 	}
-	return inColumn == versions, nil
+	return false, nil
 }
 
 // spellAge names the unit in full, since 6m is easily taken for six months.

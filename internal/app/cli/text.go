@@ -9,8 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // column is a family, or one of its columns.
@@ -40,10 +40,7 @@ func parseTimestamp(text string) (tern.Timestamp, error) {
 	if text == "" {
 		return tern.ServerTime, nil
 	}
-	if err := cell.CheckTimestampUnit(text); err != nil {
-		return 0, err
-	}
-	micros, err := cell.ParseTimestamp(text)
+	micros, err := rowtext.ParseTimestamp(text)
 	return tern.Timestamp(micros), err
 }
 

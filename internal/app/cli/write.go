@@ -122,11 +122,14 @@ func (a *app) deleteCommand() *cobra.Command {
 			deletes = append(deletes, tern.DeleteRow())
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			if *force {
-				return out.done(c.Table(args[0]).Apply(ctx, key, deletes...), "Deleted.")
+			if !*force {
+				// A server that has yet to be upgraded wants the right to read for this. By then the table was found unprotected.
+				_, err := c.Table(args[0]).CheckAndMutate(unlessProtected(ctx, false), key, tern.Filter{}, deletes, deletes)
+				if !errors.Is(err, tern.ErrDenied) {
+					return out.done(err, "Deleted.")
+				}
 			}
-			_, err := c.Table(args[0]).CheckAndMutate(unlessProtected(ctx, false), key, tern.Filter{}, deletes, deletes)
-			return out.done(err, "Deleted.")
+			return out.done(c.Table(args[0]).Apply(ctx, key, deletes...), "Deleted.")
 		}, errors.Join(keyErr, err)
 	})
 }

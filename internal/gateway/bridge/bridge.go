@@ -147,9 +147,6 @@ func New(ctx context.Context, o Options) (*Bridge, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := o.Mapping.FollowColumns(ctx, o.Client.Table(o.Table), family.Name); err != nil {
-		o.Log.Info("columns are named just as the fields are", "why", err)
-	}
 	b := &Bridge{Options: o, tableID: ids.Table(id), family: family.Name, rule: family.Rule, maxBytes: table.MaxBytes}
 	b.waitLog.Interval, b.badLog.Interval, b.badLog.First = logEvery, logEvery, 10
 	b.expiry, err = mapping.WatchExpiry(ctx, o.Table, o.Client.ExpiredBefore)

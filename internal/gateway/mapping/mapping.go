@@ -99,11 +99,11 @@ func (m *Mapping) TimeField() string {
 }
 
 func (m *Mapping) String() string {
-	text := fmt.Sprintf("key %s, time %s, family %s", m.key, cmp.Or(m.TimeField(), "none"), cmp.Or(m.family, "unnamed"))
+	timeField := cmp.Or(m.TimeField(), "unnamed")
 	if m.untimed {
-		text += ", untimed"
+		timeField = NoTime
 	}
-	return text
+	return fmt.Sprintf("key %s, time %s, family %s", m.key, timeField, cmp.Or(m.family, "unnamed"))
 }
 
 // CheckHeader says why no record with these names can be mapped, if none can. It returns where their time is, or -1.
@@ -212,7 +212,7 @@ func (m *Mapping) layOut(fields []Field, envelope int) (l layout) {
 		l.required = append(l.required, at)
 	}
 	l.columns = slices.DeleteFunc(l.columns, func(at int) bool { return slices.Contains(l.required, at) })
-	m.spellings.nameColumns(&l, first)
+	l.err = cmp.Or(l.err, m.spellings.nameColumns(&l, first))
 	if l.time = -1; l.err == nil {
 		l.err = m.findTime(&l)
 	}

@@ -51,7 +51,7 @@ func TestRecordsBecomeRowsOrAreRefusedWithTheirCause(t *testing.T) {
 			"p\x002027-01-08/2027-01-08T09/2027-01-08T09:00/2027-01-08T09:00:00Z/2027-01-08T09:00:00.001Z @1900 v=1"},
 		{"{a}#{b}#{n}", "", `{"a":7,"b":8,"n":42,"v":1}`, "7#8#00000000000000000042 @-1 v=1"},
 		{"{a}#{n:text}", "", `{"a":7,"n":42,"v":1}`, "7#42 @-1 v=1"},
-		{"{device:text}-{n:4}", "", `{"device":"truck-7","n":12.0,"v":1}`, "truck-7-0012 @-1 v=1"},
+		{"{device}-{n:4}", "", `{"device":"truck-7","n":12.0,"v":1}`, "truck-7-0012 @-1 v=1"},
 
 		{usual, "", `{"DEVICE":"a","Device":"b",` + at + `}`, "bad: has both"},
 		{usual, "", `{"device":"a",` + at + `,"v":1,"v":2}`, "bad: two values"},

@@ -49,7 +49,7 @@ func TestBugIntervalsAreNoOffsetsAndEveryDayHasAStart(t *testing.T) {
 func TestBugNoNameRunsIntoAnothersPrefix(t *testing.T) {
 	for _, c := range []struct{ key, name, want string }{
 		{"{id}#{time}", "bus#7", "another separator"},
-		{"{id}-{n:4}", "bus-7", "another separator"},
+		{"{id}|{n:4}", "bus|7", "another separator"},
 		{"{id}#state", "bus#7", "another separator"},
 		{"{id}__{n:text}", "north_", "another separator"},
 		{"{id:text}#{n:4}", "bus#7", "bus#7#0001 "},
@@ -87,5 +87,18 @@ func TestBugABinaryKeyKeepsTheBytesThatLookLikeSpaces(t *testing.T) {
 		row, err := m.NewMapper().Map([]Field{{[]byte(c.field), []byte(c.value)}, {[]byte("v"), []byte("1")}}, 1)
 		testkit.Check(t, err)
 		testkit.Equal(t, "the key", string(row.Key), c.value)
+	}
+}
+
+// B347.
+func TestBugOrdinaryNamesAndBinaryKeysMayContainTheSeparatorBeforeATime(t *testing.T) {
+	for _, c := range []struct{ field, separator, value, want string }{
+		{"id", "-", "truck-7  ", "truck-7"}, {"id", ":", "0a:1b", "0a:1b"}, {"@key", "#", "\x00\x00\x00#", "\x00\x00\x00#"},
+	} {
+		m, err := New("{"+c.field+"}"+c.separator+"{time:day}", "", "", Times{})
+		testkit.Check(t, err)
+		row, err := m.NewMapper().Map([]Field{{[]byte(c.field), []byte(c.value)}, {[]byte("time"), []byte("8s")}, {[]byte("v"), []byte("1")}}, 1)
+		testkit.Check(t, err)
+		testkit.Equal(t, "the key", string(row.Key), c.want+c.separator+"1970-01-01")
 	}
 }

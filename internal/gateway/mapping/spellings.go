@@ -17,19 +17,28 @@ const (
 	sampleTimeout = 5 * time.Second
 )
 
-// spellings keeps a field such as Speed in one column, whichever format brings it. CSV would store it as speed,
-// and the others as Speed. Tables have both kinds of column, so the one that the table has decides.
+// Case says how a field with capitals names its column.
+type Case uint8
+
+// By ByFormat, a CSV header's names are put in lower case, and all others stay as they are.
+const (
+	ByFormat Case = iota
+	KeepCase
+	LowerCase
+)
+
+// spellings names columns. What the table has never changes a name: it only shows that one is in doubt.
 type spellings struct {
-	kept    bool
+	chosen  Case
 	inTable map[string]bool
 	unread  error // Why the table's are not known.
 }
 
-// FollowColumns has the mapping name columns as a family of the table does, unless KeepCase was called.
-// It must come before the first record. After an error, as from a token that may only write, the mapping is still of use.
-func (m *Mapping) FollowColumns(ctx context.Context, table *tern.Table, family string) error {
-	if m.spellings.kept {
-		return nil
+// SampleColumns has the mapping refuse a field whose column a family of the table has only in another case, unless SetCase has settled that.
+// It must come before the first record. If it fails, as with a token that may only write, the rows that this matters to have a note.
+func (m *Mapping) SampleColumns(ctx context.Context, table *tern.Table, family string) {
+	if m.spellings.chosen != ByFormat {
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
@@ -39,8 +48,8 @@ func (m *Mapping) FollowColumns(ctx context.Context, table *tern.Table, family s
 	for _, direction := range [][]tern.ReadOption{nil, {tern.Reverse()}} {
 		for row, err := range table.Scan(ctx, tern.All(), append(direction, tern.Where(filter), tern.Limit(sampledRows))...) {
 			if err != nil {
-				m.spellings.unread = fmt.Errorf("the table's columns cannot be read, so names do not follow their case: %w", err)
-				return m.spellings.unread
+				m.spellings.unread = fmt.Errorf("the table's columns cannot be read, so their case is not compared with the fields': %w", err)
+				return
 			}
 			for _, c := range row.Cells {
 				if c.Family == family {
@@ -49,44 +58,50 @@ func (m *Mapping) FollowColumns(ctx context.Context, table *tern.Table, family s
 			}
 		}
 	}
+}
+
+// SetCase must come before SampleColumns.
+func (m *Mapping) SetCase(c Case) { m.spellings.chosen = c }
+
+// Case returns what SetCase was given.
+func (m *Mapping) Case() Case { return m.spellings.chosen }
+
+// HeaderName returns the column of a field in a header, whose capitals are often a spreadsheet's or a database's.
+func (m *Mapping) HeaderName(name []byte) ([]byte, error) {
+	if m.spellings.chosen == KeepCase {
+		return name, nil
+	}
+	lower := bytes.ToLower(name)
+	return lower, m.spellings.check(lower, name)
+}
+
+// check refuses a new column beside one that may or may not be the same field's.
+func (s *spellings) check(column, other []byte) error {
+	if s.inTable[string(other)] && !s.inTable[string(column)] {
+		return fmt.Errorf("it would make the column %.64q beside the table's %.64q: say which is meant with --keep-case or --lower-case", column, other)
+	}
 	return nil
 }
 
-// KeepCase has every column named just as its field is. It must come before FollowColumns.
-func (m *Mapping) KeepCase() { m.spellings.kept = true }
-
-// KeepsCase reports whether KeepCase was called.
-func (m *Mapping) KeepsCase() bool { return m.spellings.kept }
-
-// HeaderName returns the column of a field in a header, whose capitals are often a spreadsheet's or a database's.
-func (m *Mapping) HeaderName(name []byte) []byte { return m.spellings.of(name, bytes.ToLower(name)) }
-
-// of returns a name as it is or in lower case, whichever alone the table has, and otherwise usual.
-func (s *spellings) of(name, usual []byte) []byte {
-	lower := bytes.ToLower(name)
-	switch {
-	case s.kept:
-		return name
-	case s.inTable[string(name)] == s.inTable[string(lower)]:
-		return usual
-	case s.inTable[string(name)]:
-		return name
-	}
-	return lower
-}
-
-// nameColumns takes the places of all a record's fields, by name. Two that differ in case stay apart.
-func (s *spellings) nameColumns(l *layout, fields map[string]int) {
+// nameColumns takes the places of all a record's fields, by name. Two that differ in case are two things.
+func (s *spellings) nameColumns(l *layout, fields map[string]int) error {
 	for _, at := range l.columns {
-		name := l.names[at]
-		column := s.of(name, name)
-		if other, taken := fields[string(column)]; taken && other != at {
-			column = name
-		}
-		fields[string(column)] = at
-		l.qualifiers = append(l.qualifiers, column)
-		if s.unread != nil && !bytes.Equal(name, bytes.ToLower(name)) {
+		name, lower := l.names[at], bytes.ToLower(l.names[at])
+		other, hasLower := fields[string(lower)]
+		switch {
+		case s.chosen == LowerCase && hasLower && other != at:
+			return fmt.Errorf("it has both %.64q and %.64q, which --lower-case would make one", l.names[other], name)
+		case s.chosen == LowerCase:
+			name, fields[string(lower)] = lower, at
+		case hasLower:
+		case s.unread != nil:
 			l.note = s.unread.Error()
+		default:
+			if err := s.check(name, lower); err != nil {
+				return err
+			}
 		}
+		l.qualifiers = append(l.qualifiers, name)
 	}
+	return nil
 }

@@ -17,7 +17,9 @@ import (
 var timeWidths = map[string]int{"time": 26, "ms": 23, "s": 19, "minute": 16, "hour": 13, "day": 10}
 
 var (
-	placeholder  = regexp.MustCompile(`\{([^{}]*)\}`)
+	placeholder = regexp.MustCompile(`\{([^{}]*)\}`)
+	// partOfNames matches what truck-7, a MAC address or a topic has in it anyway.
+	partOfNames  = regexp.MustCompile(`^[-_.:/ ]$`)
 	numberFormat = regexp.MustCompile(`^0?([1-9]\d?)(?:\.([1-9]\d?))?$`)
 )
 
@@ -34,7 +36,9 @@ type part struct {
 	timeWidth        int // Zero unless it is a time.
 	digits, decimals int // Zero unless it is a number.
 	suffix           []byte
-	separator        []byte // The punctuation with which suffix begins, or else all of it. A scan of one name's rows ends its prefix so.
+	// separator is what no name may contain, since a scan of one name's rows ends its prefix so. It is
+	// the punctuation with which suffix begins, or else all of it, unless that is partOfNames.
+	separator []byte
 	// delimited says that only suffix shows where the field ends, since it and a later one have no fixed width.
 	delimited bool
 	// orders says that it has no format, and is the last of several. A scan of a prefix is in its order, so a number in it must sort.
@@ -67,6 +71,9 @@ func parseTemplate(text string) (t template, err error) {
 		p.suffix, p.separator = literal, literal
 		if word := bytes.IndexFunc(literal, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }); word > 0 {
 			p.separator = literal[:word]
+		}
+		if partOfNames.Match(p.separator) {
+			p.separator = nil
 		}
 		t.parts = append(t.parts, p)
 	}
@@ -136,7 +143,7 @@ func (p *part) appendText(key, value []byte) ([]byte, error) {
 	if p.delimited && endsEarly(key, value, p.suffix) {
 		return key, fmt.Errorf("its %s, %.64q, contains the %q that ends it in the key: choose another separator in --key", p.name, value, p.suffix)
 	}
-	if p.format == "" && endsEarly(key, value, p.separator) {
+	if p.format == "" && endsEarly(key, value, p.separator) && keys.IsText(value) {
 		return key, fmt.Errorf("its %s, %.64q, contains the %q that ends it in the key, so its rows could lie among another's: "+
 			"choose another separator in --key, or write {%[1]s:text}", p.name, value, p.separator)
 	}

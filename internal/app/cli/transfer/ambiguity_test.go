@@ -192,12 +192,12 @@ func TestAFileAsPeopleSaveItGivesTheCleanFilesCells(t *testing.T) {
 	}
 	job := r.job("refused", CSV)
 	for text, cause := range map[string]string{
-		"device,time,speed\n":          "named 'key'",
-		"a,1\nkey,f:a\nb,2\n":          "line 1: no field",
-		"key,speed\n":                  "'speed' names no family",
-		"\xff\xfek\x00e\x00y\x00,\x00": "UTF-8",
+		"device,time,speed\n":  "named 'key'",
+		"a,1\nkey,f:a\nb,2\n":  "line 1: no field",
+		"key,speed\n":          "'speed' names no family",
+		"k\x00e\x00y\x00,\x00": "UTF-8",
 	} {
-		if _, err := r.importText(&Import{Job: job}, text); !strings.Contains(fmt.Sprint(err), cause) {
+		if err := r.importFile(&Import{Job: job}, "in", []byte(text)); !strings.Contains(fmt.Sprint(err), cause) {
 			t.Errorf("%q: %v", text, err)
 		}
 	}

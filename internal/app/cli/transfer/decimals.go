@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -17,10 +18,21 @@ var (
 // groupMark sets thousands apart, in the countries that have a decimal comma.
 const groupMark = `[. \x{a0}\x{202f}'’]`
 
-// decimalMarks is what a CSV line's numbers show, if the import has no --decimal.
-type decimalMarks struct {
-	point, comma bool   // Some number has that mark, and the point can be nothing else.
-	doubtful     []byte // A number such as 1.234, whose point may set thousands apart.
+// mark is what a number shows of how its column is written.
+type mark uint8
+
+const (
+	surePoint    mark = 1 << iota // As in 52.52.
+	sureComma                     // As in 52,5.
+	pointOrGroup                  // As in 1.234.
+	pointGroups                   // As in 1.234.567, which may also be a version.
+)
+
+// markedNumber is a value in a CSV line that has a mark.
+type markedNumber struct {
+	field, text []byte
+	mark        mark
+	needs       mark // Unless it is zero, what the column must have shown for the value to have been read rightly.
 }
 
 // readNumber returns a CSV value as it is to be stored. It leaves all but a number in a file with decimal commas as it is.
@@ -30,35 +42,64 @@ func (e *entries) readNumber(field, value []byte, d dialect, isName bool) ([]byt
 	if e.decimal == "point" || len(text) == 0 || !isDigit(text[len(text)-1]) {
 		return value, nil
 	}
-	hasComma := bytes.IndexByte(text, ',') >= 0 && decimalComma.Match(text)
+	n := markedNumber{field: field, text: text, mark: markOf(text)}
+	if e.decimal == "comma" {
+		return e.readByComma(n, value, isName)
+	}
 	switch {
-	case e.decimal == "" && hasComma && (d.separator != ',' || !isName):
-		e.line.marks.comma = true
+	case n.mark == sureComma && (d.separator != ',' || !isName):
+		e.numbers = append(e.numbers, n)
 		return nil, fmt.Errorf("its %s, %s, may have a decimal comma: give --decimal comma to store it with a point, or --decimal point to store it as it is. "+
 			"If commas set thousands apart, save the file without them", field, text)
-	case e.decimal == "":
-		if d.separator != ',' && !isName {
-			e.line.marks.notePoint(text)
-		}
-	case hasComma, !isName && wholeGroups.Match(text) && !isAddress(text):
-		return []byte(ungrouped.Replace(string(text))), nil
-	case pointOrGroup(text):
-		return nil, fmt.Errorf("its %s, %s, has a point that may set thousands apart, by --decimal comma: save the key's fields without those", field, text)
+	case n.mark == 0, isName, n.mark == surePoint && d.separator == ',':
+		return value, nil
+	case n.mark == pointOrGroup && d.separator != ',':
+		n.needs = surePoint
 	}
+	e.numbers = append(e.numbers, n)
 	return value, nil
 }
 
-func (m *decimalMarks) notePoint(text []byte) {
-	if pointOrGroup(text) {
-		m.doubtful = text
-	} else if !m.point {
-		m.point = bytes.Count(text, []byte(".")) == 1 && len(bytes.Trim(text, "+-.0123456789")) == 0
+// readByComma is readNumber with --decimal comma. Digits with only plain spaces between them may be a telephone's, and stay.
+func (e *entries) readByComma(n markedNumber, value []byte, isName bool) ([]byte, error) {
+	switch {
+	case isName && n.mark == pointOrGroup:
+		return nil, n.doubt()
+	case isName && n.mark != sureComma:
+		return value, nil
+	case n.mark == pointOrGroup, n.mark == pointGroups:
+		n.needs = sureComma
+	case n.mark == 0 && (bytes.ContainsAny(n.text, " .") || !wholeGroups.Match(n.text)):
+		return value, nil
 	}
+	if e.numbers = append(e.numbers, n); n.mark == surePoint {
+		return value, nil
+	}
+	return []byte(ungrouped.Replace(string(n.text))), nil
 }
 
-// pointOrGroup reports whether a text is like 1.234.
-func pointOrGroup(text []byte) bool {
-	return len(text) > len(".234") && len(text) <= len("-123.456") && text[len(text)-len(".234")] == '.' && wholeGroups.Match(text)
+func (n *markedNumber) doubt() error {
+	return fmt.Errorf("the point in %s may set thousands apart, and the lines above do not settle that for %s: "+
+		"save the file with one decimal mark and none between thousands, or give --decimal point to store all numbers as they are", n.text, n.field)
+}
+
+// markOf returns zero for a text that has no mark, or is no number.
+func markOf(text []byte) mark {
+	point := bytes.IndexByte(text, '.')
+	switch {
+	case bytes.IndexByte(text, ',') >= 0 && decimalComma.Match(text):
+		return sureComma
+	case point < 0 || slices.ContainsFunc(text, func(c byte) bool { return !isDigit(c) && c != '.' && c != '-' && c != '+' }):
+		return 0
+	case bytes.LastIndexByte(text, '.') == point:
+		if whole := bytes.TrimLeft(text[:point], "+-"); len(text)-point == len(".234") && len(whole) > 0 && len(whole) <= 3 && whole[0] != '0' {
+			return pointOrGroup
+		}
+		return surePoint
+	case wholeGroups.Match(text) && !isAddress(text):
+		return pointGroups
+	}
+	return 0
 }
 
 // isAddress tells 192.168.100.200 from a number.
@@ -67,10 +108,33 @@ func isAddress(text []byte) bool {
 	return err == nil
 }
 
-// judge adds a line's marks to those of the lines before it. They settle a doubtful number if they have only decimal points.
+// decimalMarks has the marks that a file has shown so far.
+type decimalMarks struct {
+	anywhere mark
+	byField  map[string]mark
+}
+
+// judge must be given the lines in order. A number such as 1.234 is bad unless its own column bears out how it was read.
 func (m *decimalMarks) judge(l *line) {
-	m.point, m.comma = m.point || l.marks.point, m.comma || l.marks.comma
-	if l.why == nil && l.marks.doubtful != nil && (m.comma || !m.point) {
-		l.why = fmt.Errorf("the point in %s may set thousands apart: give --decimal comma if it does, or --decimal point", l.marks.doubtful)
+	if m.byField == nil {
+		m.byField = map[string]mark{}
+	}
+	for i := range l.numbers {
+		n := &l.numbers[i]
+		shown := m.byField[string(n.field)]
+		if m.anywhere |= n.mark; shown&n.mark != n.mark {
+			m.byField[string(n.field)] = shown | n.mark
+		}
+		var against mark
+		if n.needs == sureComma {
+			against = surePoint
+		} else if n.mark == pointOrGroup {
+			if against = sureComma | pointGroups; m.anywhere&sureComma != 0 {
+				n.needs = surePoint
+			}
+		}
+		if l.why == nil && (shown&against != 0 || shown&n.needs != n.needs) {
+			l.why = n.doubt()
+		}
 	}
 }

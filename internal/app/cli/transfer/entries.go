@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	errNotText   = errors.New("it is not UTF-8 text: save the file as UTF-8, or convert it with iconv")
+	errNotText   = errors.New("it is not UTF-8 text, or is damaged: save the file as UTF-8, or convert it with iconv")
 	errBlankTime = errors.New("its timestamp is empty: fill it in, or give such lines a time with --timestamp")
 )
 
@@ -74,6 +74,7 @@ type arena struct {
 	unstamped []unstamped
 	prints    []fingerprint
 	sheet     [][]byte
+	numbers   []markedNumber
 }
 
 var spareArenas = sync.Pool{New: func() any { return new(arena) }}
@@ -84,7 +85,8 @@ func (e *entries) recycle() {
 	clear(e.mutations)
 	clear(e.unstamped)
 	clear(e.sheet)
-	spareArenas.Put(&arena{e.records[:0], e.mutations[:0], e.unstamped[:0], e.prints[:0], e.sheet[:0]})
+	clear(e.numbers)
+	spareArenas.Put(&arena{e.records[:0], e.mutations[:0], e.unstamped[:0], e.prints[:0], e.sheet[:0], e.numbers[:0]})
 	e.arena = nil
 }
 
@@ -94,9 +96,9 @@ type line struct {
 	why error // It is left out. The fields from key on are then of no use.
 
 	// Of a CSV line for a whole row, even if it is left out.
-	fields [][]byte
-	dated  bool // Its time has a digit, so it is neither a header nor totals.
-	marks  decimalMarks
+	fields  [][]byte
+	dated   bool // It has a time, so it is neither a header nor totals.
+	numbers []markedNumber
 
 	key            []byte
 	row            uint64 // A hash of key, which is the same in every run.
@@ -115,7 +117,9 @@ func (e *entries) addAll(parse parser, text []byte, records []record) {
 	}
 	for i, r := range records {
 		e.line = line{record: r}
+		numbers := len(e.numbers)
 		e.line.why = e.add(parse, text[r.from:r.to])
+		e.line.numbers = e.numbers[numbers:]
 		if e.records = append(e.records, e.line); i == 0 { // The others are probably like it.
 			cells := min(len(e.mutations)*len(records), len(text))
 			e.records, e.mutations, e.prints = slices.Grow(e.records, len(records)), slices.Grow(e.mutations, cells), slices.Grow(e.prints, cells)

@@ -206,7 +206,7 @@ func (h *header) parse(e *entries, record []byte) (key []byte, err error) {
 		return nil, err
 	}
 	if h.columns != nil {
-		e.keepFields(h.at[timestampField])
+		e.keepFields(hasTimeAt(e.fields, h.at[timestampField], h.names))
 	}
 	if err := h.checkFields(e); err != nil {
 		return nil, err
@@ -252,7 +252,7 @@ func (h *header) putCell(e *entries, timestamp []byte) error {
 	family, err := e.unescape(e.fields[h.at[familyField]])
 	value := e.fields[h.at[valueField]]
 	if err == nil && (e.decimal != "" || h.dialect.separator != ',') { // An export's values are any text.
-		value, err = e.readNumber([]byte("value"), value, h.dialect, false)
+		value, err = e.readNumber(qualifier, value, h.dialect, false)
 	}
 	if err != nil {
 		return err
@@ -311,7 +311,7 @@ func (h *header) isRenamed(e *entries) bool {
 		return nil
 	}
 	when := field(timestampField)
-	if len(when) > 0 && when[0] >= '0' && when[0] <= '9' || e.families.Find(field(familyField)) != nil {
+	if hasTimeAt(e.fields, h.at[timestampField], h.names) || e.families.Find(field(familyField)) != nil {
 		return false
 	}
 	if key := field(keyField); familyOf(key) != nil && !slices.Contains(h.names, string(key)) { // As in 'user:ann,user:bob'.

@@ -110,7 +110,10 @@ func (im *Import) job() string {
 		job += ", order " + im.Times.Order
 	}
 	if r := im.Readings; r != nil {
-		job += fmt.Sprintf(", %v, keep case %t, decimal %s", r.Mapping, r.Mapping.KeepsCase(), cmp.Or(im.Decimal, "unnamed"))
+		job += fmt.Sprintf(", %v, keep case %t, decimal %s", r.Mapping, r.Mapping.Case() == mapping.KeepCase, cmp.Or(im.Decimal, "unnamed"))
+		if r.Mapping.Case() == mapping.LowerCase {
+			job += ", lower case"
+		}
 	} else if im.Decimal != "" {
 		job += ", decimal " + im.Decimal
 	}
@@ -270,7 +273,7 @@ func (im *Import) prepare(ctx context.Context, text *cutter, timestamp tern.Time
 	if err != nil {
 		return nil, blank, err
 	}
-	_ = blank.mapping.FollowColumns(ctx, im.Client.Table(im.Table), family.Name) // If that matters to a row, its note says so.
+	blank.mapping.SampleColumns(ctx, im.Client.Table(im.Table), family.Name)
 	parse, err := im.readingsParser(text, blank.families.Find([]byte(family.Name)))
 	return parse, blank, err
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"compress/bzip2"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +16,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // decompressors are named by how a file's name ends.
@@ -92,8 +93,10 @@ func (r *textReader) Read(p []byte) (int, error) {
 			}
 		}
 		r.text = in
-		if bytes.HasPrefix(first, []byte("\xff\xfe")) || bytes.HasPrefix(first, []byte("\xfe\xff")) {
-			r.text = unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(in)
+		if bytes.HasPrefix(first, []byte("\xff\xfe")) {
+			r.text = transform.NewReader(in, fromUTF16{order: binary.LittleEndian})
+		} else if bytes.HasPrefix(first, []byte("\xfe\xff")) {
+			r.text = transform.NewReader(in, fromUTF16{order: binary.BigEndian})
 		}
 	}
 	return r.text.Read(p)

@@ -68,10 +68,10 @@ func TestBugAPointBetweenThousandsIsNotStoredAsADecimalPoint(t *testing.T) {
 	const european = "id;km\na;987\nb;1.234\nc;1.100,5\nd;2.345\n"
 	newRig(t).checkMeanings(
 		meaning{text: european, key: "{id}", values: "987", cause: "3: the point in 1.234 may set thousands apart"},
-		meaning{text: european, key: "{id}", decimal: "comma", values: "987|1234|1100.5|2345"},
+		meaning{text: european, key: "{id}", decimal: "comma", values: "987|1100.5|2345", cause: "3: the point in 1.234"},
 		meaning{text: european, key: "{id}", decimal: "point", values: "987|1.234|1.100,5|2.345"},
-		meaning{text: "id;a;b;c;d\nx;1.234.567;1\u00a0234,5;192.168.100.200;0.123\n", key: "{id}", decimal: "comma", values: "1234567|1234.5|192.168.100.200|0.123"},
-		meaning{text: "id;a;b\nx;13.405;52.52\ny;13.406;52\n", key: "{id}", values: "13.405|52.52|13.406|52"},
+		meaning{text: "id;a;b;c;d\nx;1'234;1\u00a0234,5;192.168.100.200;0.123\n", key: "{id}", decimal: "comma", values: "1234|1234.5|192.168.100.200|0.123"},
+		meaning{text: "id;a;b\nx;13.4;52.52\ny;13.406;52\n", key: "{id}", values: "13.4|52.52|13.406|52"},
 		meaning{text: "id,a\nx,13.405\ny,\"52,5\"\n", key: "{id}", values: "13.405", cause: "--decimal comma"},
 		meaning{text: "key;f:a\nx;52,5\n", cause: "--decimal comma"},
 		meaning{text: "key;f:a\nx;52,5\n", decimal: "comma", values: "52.5"},
@@ -118,20 +118,62 @@ func TestBugOrdinaryFilesAreReadOrTheirFaultIsNamed(t *testing.T) {
 	}
 }
 
-// B247.
+// B247 and B338.
 func TestBugAFieldGoesToOneColumnFromEveryFormat(t *testing.T) {
 	r := newRig(t)
 	texts := map[Format]string{CSV: "id,Speed\na,1\n", JSONLines: `{"id":"b","Speed":2}`}
-	for column, order := range map[string][]Format{"speed": {CSV, JSONLines}, "Speed": {JSONLines, CSV}} {
-		im, _ := r.readings(column, CSV, "{id}")
-		for _, im.Format = range order {
-			testkit.Check(t, r.importFile(im, "in", []byte(texts[im.Format])))
+	for column, c := range map[string]struct {
+		first, second Format
+		cure          mapping.Case
+	}{"speed": {CSV, JSONLines, mapping.LowerCase}, "Speed": {JSONLines, CSV, mapping.KeepCase}} {
+		im, said := r.readings(column, c.first, "{id}")
+		testkit.Check(t, r.importFile(im, "in", []byte(texts[c.first])))
+		im.Format = c.second
+		err := r.importFile(im, "in", []byte(texts[c.second]))
+		if cells := r.cells(column); len(cells) != 1 || !strings.Contains(fmt.Sprint(said, err), "--keep-case or --lower-case") {
+			t.Errorf("with no flag, %s gave %q, %v", c.second, cells, err)
 		}
+		im.Readings.Mapping.SetCase(c.cure)
+		testkit.Check(t, r.importFile(im, "in", []byte(texts[c.second])))
 		rows, err := r.client.Table(column).Count(t.Context(), tern.All(), tern.Where(tern.Column("f", []byte(column))))
 		if err != nil || rows != 2 {
-			t.Errorf("%v gave %q, %v", order, r.cells(column), err)
+			t.Errorf("%v gave %q, %v", c, r.cells(column), err)
 		}
 	}
+}
+
+// B336 and B346.
+func TestBugADigitMakesNoTimeAndAGapNoHeader(t *testing.T) {
+	newRig(t).checkMeanings(
+		meaning{text: "id,t1,a,b\nx,8s,1,2\nid,t1,b,a\ny,9s,2,1\n", key: "{id}#{t1:time}", values: "1|2", cause: "second header"},
+		meaning{text: "id,time,2m\nx,8s,1s\nid,2m,time\ny,2s,9s\n", key: "{id}#{time}", values: "1s", cause: "second header"},
+		meaning{text: "key,timestamp,f:co2\nx,8s,412\nkey,f:pm25,timestamp\ny,412,9s\n", values: "412", cause: "second header"},
+		meaning{text: "key,f:a,f:b\nbus-1,1,2\nspare,offline,\ntruck-2,3,4\n", values: "1|2|offline|3|4"},
+	)
+}
+
+// B337 and B345.
+func TestBugOnlyItsOwnColumnSettlesAPoint(t *testing.T) {
+	const doubt = "may set thousands apart"
+	newRig(t).checkMeanings(
+		meaning{text: "key;f:a;f:b\nx;52.5201;21,5\ny;52.521;21,6\n", decimal: "comma", values: "52.5201|21.5", cause: doubt},
+		meaning{text: "key;f:a;f:b\nx;21,5;52.521\ny;1;1.100.200\nz;2;612 345 678\n", decimal: "comma", values: "2|612 345 678", cause: doubt},
+		meaning{text: "key;f:a\nx;1,5\ny;1.234.567\n", decimal: "comma", values: "1.5|1234567"},
+		meaning{text: "key,f:a\nx,\"987,5\"\ny,1.234\n", cause: doubt},
+		meaning{text: "key;f:a;f:b\nx;2.1;987\ny;2.1;1.234\n", values: "2.1|987", cause: doubt},
+		meaning{text: "key,f:a\nx,1.234.567\ny,1.234\n", values: "1.234.567", cause: doubt},
+	)
+}
+
+// B344.
+func TestBugDamagedUTF16MakesABadLine(t *testing.T) {
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("key,f:a\nx,\ufffd😀\ny?,45678")
+	testkit.Check(t, err)
+	newRig(t).checkMeanings(
+		meaning{text: wide, values: "\ufffd😀|45678"},
+		meaning{text: wide[:len(wide)-1], values: "\ufffd😀", cause: "damaged"},
+		meaning{text: strings.Replace(wide, "?\x00", "\x3d\xd8", 1), values: "\ufffd😀", cause: "damaged"},
+	)
 }
 
 // B269 and B305.

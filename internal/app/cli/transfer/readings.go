@@ -174,7 +174,9 @@ func (h *readingsHeader) nameColumns(note func(string)) (err error) {
 	var example []byte
 	for i, name := range h.names {
 		name = bytes.TrimSpace(name)
-		if column := h.Mapping.HeaderName(name); !bytes.Equal(name, column) {
+		if column, err := h.Mapping.HeaderName(name); err != nil {
+			return fmt.Errorf("the header: %w", err)
+		} else if !bytes.Equal(name, column) {
 			example, name = name, column
 		}
 		h.required = append(h.required, slices.ContainsFunc(h.Mapping.Required(), func(n string) bool { return sameName(name, []byte(n)) }))
@@ -198,7 +200,7 @@ func (h *readingsHeader) parse(e *entries, record []byte) (key []byte, err error
 	if e.fields, err = h.dialect.appendFields(e.fields[:0], record); err != nil {
 		return nil, err
 	}
-	e.keepFields(h.timeAt)
+	e.keepFields(hasTimeAt(e.fields, h.timeAt, h.names))
 	if err := h.checkFields(e); err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ const (
 )
 
 var (
+	yearWord   = regexp.MustCompile(`\b(19|20)\d\d\b`)
 	noValue    = regexp.MustCompile(`(?i)^(-*|#?n/?a|nan|null|none|nil|-?inf)$`)
 	totalLabel = regexp.MustCompile(`(?i)^((grand |sub-?)?tot(als?|ale|aal)|sum|summe|gesamt|somme|average|avg|mean):?$|\S total$`)
 )
@@ -62,11 +63,21 @@ func numberIn(field []byte) (n float64, decimals int, ok bool) {
 }
 
 // keepFields gives the line in hand its fields, for columns.judge.
-func (e *entries) keepFields(timeAt int) {
+func (e *entries) keepFields(dated bool) {
 	if !e.allData {
 		e.sheet = append(e.sheet, e.fields...)
-		e.line.fields, e.line.dated = e.sheet[len(e.sheet)-len(e.fields):], hasDigitAt(e.fields, timeAt)
+		e.line.fields, e.line.dated = e.sheet[len(e.sheet)-len(e.fields):], dated
 	}
+}
+
+// hasTimeAt tells a time, which begins with a digit or has a year as a word, from a name such as co2 or one of the header's.
+func hasTimeAt[Name string | []byte](fields [][]byte, at int, names []Name) bool {
+	if !hasDigitAt(fields, at) {
+		return false
+	}
+	field := bytes.TrimSpace(fields[at])
+	return (isDigit(field[0]) || yearWord.Match(field)) &&
+		!slices.ContainsFunc(names, func(name Name) bool { return len(name) == len(field) && bytes.EqualFold([]byte(name), field) })
 }
 
 func (e *entries) mayBeHeader() bool { return !e.allData && !e.line.dated }
@@ -90,7 +101,7 @@ type column struct {
 func (c *columns) judge(l *line) {
 	switch {
 	case l.fields == nil || l.passedOver() || errors.Is(l.why, errOtherHeader):
-	case !l.dated && c.isHeader(l.fields):
+	case !l.dated && c.isHeader(l.fields) && (l.why != nil || !c.hasGap(l.fields)):
 		l.why = errLikeHeader
 	case l.why != nil:
 	case !l.dated && c.isTotals(l.fields):
@@ -116,6 +127,16 @@ func (c *columns) add(fields [][]byte) {
 		}
 		col.shape = s
 	}
+}
+
+// hasGap reports whether a line lacks a value in a column that has had some. A reading may, and a header names them all.
+func (c *columns) hasGap(fields [][]byte) bool {
+	for i, f := range fields {
+		if c.each[i].shape != missing && shapeOf(f) == missing {
+			return true
+		}
+	}
+	return false
 }
 
 // isHeader reports whether a line has only different names, of which two stand where there were always digits, and one where there were only numbers.
