@@ -124,11 +124,14 @@ func (c *Client) DropMark(ctx context.Context, table string) (DropMark, error) {
 	return mark, classified(err)
 }
 
-// ReserveTimestamps returns the start of a span of up to a second, at from or later, that the leading master gives to no other caller.
+// TimeSpan is Micros timestamps in a row, beginning at From.
+type TimeSpan = wire.TimeSpan
+
+// ReserveTimestamps moves spans of up to a second past those that other callers have reserved, keeping their order, and returns their starts.
 // It is for writers that number the versions of a column themselves. It binds no writer that does not ask.
-func (c *Client) ReserveTimestamps(ctx context.Context, table string, from Timestamp, span time.Duration) (Timestamp, error) {
-	start, err := c.inner.ReserveTimestamps(ctx, &wire.ReserveTimestampsRequest{Name: table, From: int64(from), Micros: span.Microseconds()})
-	return Timestamp(start), classified(err)
+func (c *Client) ReserveTimestamps(ctx context.Context, table string, spans []TimeSpan) ([]int64, error) {
+	starts, err := c.inner.ReserveTimestamps(ctx, table, spans)
+	return starts, classified(err)
 }
 
 // Change is a step of [Client.AlterTable].

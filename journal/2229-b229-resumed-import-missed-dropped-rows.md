@@ -17,7 +17,7 @@ To refuse every such import was simpler. But dropping old rows is the cure for f
 
 ## Test
 
-`transfer.TestBugAResumedImportWritesAgainWhatWasDropped`.
+`transfer.TestBugAnImportResumesAfterADropOnlyIfForced`, since [B339](2339-b339-resume-undid-corrections.md) replaced the writing again by a refusal.
 
 ## Cost
 

@@ -713,3 +713,19 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2335](2335-b335-a-silent-first-broker.md) B335: A Kafka bridge could not start while its first broker was frozen
 - [2352](2352-b352-csv-is-cut-within-a-value.md) B352: an answer in CSV can be cut within a value
 - [2353](2353-b353-a-stuck-write-holds-up-its-row.md) B353: a write that cannot be synced holds up reads of its row
+- [2336](2336-b336-second-header-with-a-digit.md) B336: A second header was missed for a digit in a name
+- [2337](2337-b337-latitude-times-a-thousand.md) B337: `--decimal comma` stored 52.521 as 52521
+- [2338](2338-b338-voltage-stored-as-speed.md) B338: The field `V` was stored in the column `v`
+- [2339](2339-b339-resume-undid-corrections.md) B339: A resumed import undid corrections
+- [2340](2340-b340-resume-took-another-file.md) B340: A resumed import took another file
+- [2341](2341-b341-resume-changed-the-times.md) B341: An import that 0.1.0 began went on with other times
+- [2342](2342-b342-import-resumed-while-running.md) B342: An import was resumed while it ran
+- [2343](2343-b343-streams-overwrote-each-other.md) B343: Imports from pipes overwrote each other
+- [2344](2344-b344-damaged-utf16.md) B344: Damaged UTF-16 was stored
+- [2345](2345-b345-thousands-point-by-column.md) B345: A point between thousands was still stored
+- [2346](2346-b346-reading-without-numbers.md) B346: A reading without numbers stopped a file
+- [2347](2347-b347-ordinary-names-refused.md) B347: `{device}-{time}` refused `truck-7`
+- [2348](2348-b348-delete-during-an-upgrade.md) B348: `tern delete` needed the right to read during an upgrade
+- [2349](2349-b349-version-limit-past-the-sample.md) B349: A limit on versions wiped history beyond its sample
+- [2350](2350-b350-put-took-a-date-for-1970.md) B350: `--timestamp 20270108` meant a time in 1970
+- [2351](2351-b351-import-needed-a-master.md) B351: An import failed while no master led

@@ -188,17 +188,6 @@ func (c *Client) outlastDrop(request *wire.DropRowsRequest, ends time.Time) {
 	<-ctx.Done()
 }
 
-// ReserveTimestamps returns the start of a span that no other caller gets.
-func (c *Client) ReserveTimestamps(ctx context.Context, request *wire.ReserveTimestampsRequest) (int64, error) {
-	from, err := toLeader(ctx, c, wire.ReserveTimestamps, request, repeatable)
-	if errs.Is(err, errs.Unimplemented) { // The leader has yet to be upgraded.
-		return request.From, nil
-	} else if err != nil {
-		return 0, err
-	}
-	return *from, nil
-}
-
 // Flush writes a table's buffers to files.
 func (c *Client) Flush(ctx context.Context, name string) error {
 	return onlyError(toLeader(ctx, c, wire.Flush, &wire.TableName{Name: name}, repeatable))

@@ -50,8 +50,6 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.Compact, tablesOf, (*tables.Manager).Compact)
 	handle(m, calls, wire.DropTicket, tablesOf, (*tables.Manager).DropTicket)
 	handle(m, calls, wire.DropRows, tablesOf, (*tables.Manager).DropRows)
-	handle(m, calls, wire.LastDrop, tablesOf, (*tables.Manager).LastDrop)
-	handle(m, calls, wire.ReserveTimestamps, tablesOf, (*tables.Manager).ReserveTimestamps)
 	handle(m, calls, wire.CancelDrops, tablesOf, (*tables.Manager).CancelDrops)
 	handle(m, calls, wire.CreateBackup, tablesOf, (*tables.Manager).CreateBackup)
 	handle(m, calls, wire.GetBackup, tablesOf, (*tables.Manager).GetBackup)

@@ -98,6 +98,7 @@ type server struct {
 	events    event.Log
 	slow      slowlog.Log
 	gone      movedTablets
+	reserved  reservations
 
 	stalls   stallMeter
 	quotas   quota.Ledger

@@ -81,6 +81,7 @@ ends in the middle of a line, which is not written.`,
 	flags := addMapping(cmd)
 	cmd.MarkFlagsMutuallyExclusive("key", "escaped")
 	allData := cmd.Flags().Bool("all-data", false, "take a CSV line for data, though it looks like totals or another header")
+	force := cmd.Flags().Bool("force", false, "with --resume, go on though what the earlier run wrote may have been dropped")
 	decimal := cmd.Flags().String("decimal", "", "the `MARK` in a CSV file's numbers: comma stores 1.234,5 as 1234.5, and point stores it as it is")
 	when := cmd.Flags().String("timestamp", "", "the `TIME` of cells that have none, such as 2027-01-15T08:00:00Z or 1800000000s "+
 		"(default: when the import began, or for - when each line is read)")
@@ -92,7 +93,7 @@ ends in the middle of a line, which is not written.`,
 			flags.time = mapping.NoTime
 			m, times, mappingErr = flags.parse()
 		}
-		im := &transfer.Import{Job: job, Times: times, Timestamp: timestamp, Decimal: *decimal, AllData: *allData}
+		im := &transfer.Import{Job: job, Times: times, Timestamp: timestamp, Decimal: *decimal, AllData: *allData, Force: *force}
 		if m != nil {
 			im.Readings = &transfer.Readings{Mapping: m, MaxBad: int64(flags.maxBad)}
 		}
@@ -101,6 +102,8 @@ ends in the middle of a line, which is not written.`,
 			mappingErr = fmt.Errorf("--timestamp has no use, since the field %s is the cells' timestamp", m.TimeField())
 		case *decimal != "" && (*decimal != "comma" && *decimal != "point" || job.Format != transfer.CSV):
 			mappingErr = errors.New("--decimal is for CSV, and must be comma or point")
+		case *force && !job.Resume:
+			mappingErr = errors.New("--force is for --resume")
 		case *allData && job.Format != transfer.CSV:
 			mappingErr = errors.New("--all-data is for CSV")
 		}

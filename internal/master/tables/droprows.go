@@ -9,9 +9,7 @@ import (
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/servermgr"
-	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/cell"
-	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -80,25 +78,6 @@ func (t *Manager) CancelDrops(ctx context.Context, request *wire.DropRowsRequest
 		return nil, errs.New(errs.Busy, "cancelling a drop of rows that ended as unknown: %w", err)
 	}
 	return nil, nil
-}
-
-// LastDrop returns the highest ticket in a table's tablets. It rises with every drop of rows that is begun later, and lands.
-func (t *Manager) LastDrop(ctx context.Context, request *wire.TableName) (*ids.Ticket, error) {
-	table, err := t.meant(ctx, request.Name, request.ID)
-	if err != nil {
-		return nil, err
-	}
-	var last ids.Ticket
-	for _, part := range t.Catalog.Parts(table.ID, keys.Range{}) {
-		rows, err := t.Catalog.Rows(ctx, table.ID, part, catalog.Skip{Bodies: true})
-		if err != nil {
-			return nil, errs.New(errs.Busy, "the table's tablets cannot be listed just now: %w", err)
-		}
-		for _, row := range rows {
-			last = max(last, row.Ticket)
-		}
-	}
-	return &last, nil
 }
 
 // ticketOf refuses a ticket that was never issued. Once in a tablet's row, it would keep out all later drops.

@@ -22,7 +22,6 @@ const (
 	ListTables  = rpc.Method[rpc.None, []schema.Table]("list-tables")
 	DropTicket  = rpc.Method[TableName, ids.Ticket]("drop-ticket")
 	DropRows    = rpc.Method[DropRowsRequest, DropRowsReply]("drop-rows")
-	LastDrop    = rpc.Method[TableName, ids.Ticket]("last-drop")          // The highest ticket that any of its tablets has.
 	CancelDrops = rpc.Method[DropRowsRequest, rpc.None]("call-off-drops") // Those up to Ticket, in Range.
 	Flush       = rpc.Method[TableName, rpc.None]("flush")
 	Compact     = rpc.Method[TableName, rpc.None]("compact")

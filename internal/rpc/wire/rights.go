@@ -63,7 +63,9 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Any, ID: request.(*Location).Table}
 	case string(Unflushed):
 		return Need{Right: access.Any, ID: request.(*UnflushedRequest).Table}
-	case string(Describe), string(LastDrop):
+	case string(LastDrop):
+		return Need{Right: access.Any, ID: request.(*LastDropRequest).Table}
+	case string(Describe):
 		return Need{Right: access.Any, Table: request.(*TableName).Name}
 	case string(ReserveTimestamps):
 		return Need{Right: access.Write, Table: request.(*ReserveTimestampsRequest).Name}

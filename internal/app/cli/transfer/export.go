@@ -77,14 +77,17 @@ func (ex *Export) toParquetFile(ctx context.Context, file *os.File, path string)
 }
 
 // lockPartial opens the file that an export writes, and keeps other exports from it until it is closed.
-func lockPartial(path string) (*os.File, error) {
-	file, err := os.OpenFile(path+".partial", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+func lockPartial(path string) (*os.File, error) { return lockFile(path+".partial", "export") }
+
+// lockFile makes or opens a file that no other job of a kind can open until it is closed.
+func lockFile(path, kind string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
 	if err != nil {
 		return nil, err
 	}
 	// Any other error means that the file system has no locks. If the name has gone, the last holder has just finished.
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) || !hasItsName(file) {
-		return nil, errors.Join(fmt.Errorf("another export is writing %s: let it finish, or end it first", file.Name()), file.Close())
+		return nil, errors.Join(fmt.Errorf("another %s is using %s: let it finish, or end it first", kind, file.Name()), file.Close())
 	}
 	return file, nil
 }

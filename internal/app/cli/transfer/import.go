@@ -51,6 +51,8 @@ type Import struct {
 	Decimal string
 	// AllData takes no CSV line for totals or another header.
 	AllData bool
+	// Force resumes though what the earlier run wrote may have been dropped.
+	Force bool
 	// Stream makes ServerTime mean the time at which each line is read.
 	Stream bool
 	// Pipe says that the input is no regular file. A last line without its line end is then an error.
@@ -59,7 +61,7 @@ type Import struct {
 	OnBad func(firstLine, lastLine int64, why error)
 	// OnPushback, if set, is told now and then why a server makes the writes wait. It may run beside OnBad.
 	OnPushback func(why error)
-	// OnNote hears what the import has made of a header, or of an earlier run.
+	// OnNote hears what the import has made of a header.
 	OnNote func(note string)
 
 	// How far it has come, over all its runs. Expired counts those of Cells that had expired by their own timestamps.
@@ -74,7 +76,6 @@ type Import struct {
 type backlog struct {
 	chunks chan *chunk
 	room   *semaphore.Weighted
-	stamps unsavedStamps
 }
 
 // chunk is a stretch of the text on its way to the table.
@@ -142,12 +143,19 @@ func (im *Import) layout() Format {
 // Run returns nil once every record has been either acknowledged or given to OnBad. If ctx
 // ends, it still writes the whole records that it has read, and its error says how far it came.
 func (im *Import) Run(ctx context.Context, in io.Reader) error {
+	if im.ProgressFile != "" { // It is replaced by renaming, and so cannot bear the lock itself.
+		lock, err := lockFile(im.ProgressFile+".lock", "import")
+		if err != nil {
+			return fmt.Errorf("cannot keep progress in the --progress-file: %w", err)
+		}
+		defer closePartial(lock)
+	}
 	earlier, err := im.load(ctx, checkpoint{Job: im.job(), Timestamp: im.firstTimestamp()})
 	if err != nil {
 		return err
 	}
 	ctx = keepTo(ctx, earlier.TableID)
-	if earlier, err = im.surviving(ctx, earlier); err != nil {
+	if err := im.checkDrops(ctx, &earlier); err != nil {
 		return err
 	}
 	reading, stopReading := outlast(ctx, readGrace)
@@ -188,26 +196,18 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	return im.end(err)
 }
 
-// surviving returns an earlier run's progress, or else the beginning, if what it wrote may have been dropped since.
-func (im *Import) surviving(ctx context.Context, earlier checkpoint) (checkpoint, error) {
+// checkDrops refuses to go on from an earlier run whose cells may have been dropped since. To write them again could undo corrections.
+func (im *Import) checkDrops(ctx context.Context, earlier *checkpoint) error {
 	if im.ProgressFile == "" {
-		return earlier, nil
+		return nil
 	}
 	drops, err := im.Client.DropMark(ctx, im.Table)
-	if err != nil {
-		return earlier, err
+	if err == nil && earlier.Bytes > 0 && !im.Force && !drops.Spares(earlier.Drops) {
+		return fmt.Errorf("table %s may have lost what the earlier run wrote, since it has had rows dropped, a family made anew, or two alterations. "+
+			"To write only the remaining lines, add --force; to start afresh, delete %s", im.Table, im.ProgressFile)
 	}
-	if drops.Spares(earlier.Drops) || earlier.Bytes == 0 {
-		earlier.Drops = drops
-		return earlier, nil
-	}
-	why := fmt.Sprintf("table %s has had rows dropped, or has been altered, since the earlier run began", im.Table)
-	if im.stampsAsItReads() { // The lines that are left would get second versions.
-		return earlier, fmt.Errorf("%s: %s; to start afresh, delete that file", im.ProgressFile, why)
-	}
-	im.OnNote(why + ": every line is written again")
-	earlier.Bytes, earlier.CRC, earlier.Cells, earlier.BadLines, earlier.Expired, earlier.Drops = 0, 0, 0, 0, 0, drops
-	return earlier, nil
+	earlier.Drops = drops
+	return err
 }
 
 // watchRetries returns a context under which OnPushback is called, and the last failure that was retried is kept.
@@ -330,7 +330,6 @@ func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, bl
 		c := &chunk{bytes: from.bytes, crc: from.crc, lines: from.lines, parsed: make(chan struct{}), entries: blank, err: err}
 		if im.stampsAsItReads() && began >= earlier.Bytes && err == nil {
 			c.timestamp = stamps.next(began, tern.At(time.Now()))
-			to.stamps.add(stamp{Bytes: c.bytes, Timestamp: c.timestamp})
 		}
 		go func() {
 			defer close(c.parsed)
@@ -360,6 +359,8 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writer
 	var lines int64 // Before the chunk in hand.
 	var order sequence
 	var goodCells int64
+	var held batch
+	release := func() error { return im.release(ctx, &held, &saved, writer) }
 	recent := versions{latest: map[uint64]version{}, resumable: earlier, stream: im.stampsAsItReads()}
 	im.Cells.Store(earlier.Cells)
 	im.Expired.Store(earlier.Expired)
@@ -369,20 +370,25 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writer
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-tick:
-			if err = writer.flush(); err == nil {
-				saved = recent.toSave(now, saved.Stamps)
+			if err = cmp.Or(release(), writer.flush()); err == nil {
+				saved = recent.toSave(now, saved)
 				err = im.save(saved)
 			}
 		case c, more := <-read.chunks:
 			if !more && passed {
-				return nil
+				return release()
 			} else if !more {
 				return errChanged
 			}
 			<-c.parsed
 			read.room.Release(c.room)
+			if c.err != nil || c.tooOld != nil {
+				if err := release(); err != nil {
+					return err
+				}
+			}
 			if c.err != nil && passed {
-				return im.stopAt(c, writer, recent.toSaveAtEnd(now, saved.Stamps))
+				return im.stopAt(c, writer, recent.toSaveAtEnd(now, saved))
 			}
 			if c.err != nil {
 				return c.err
@@ -391,7 +397,7 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writer
 				return errChanged
 			}
 			if passed && c.tooOld != nil {
-				now.Stamps = stampsBeyond(saved.Stamps, now.Bytes)
+				now.Stamps, now.Reserved = stampsBeyond(saved.Stamps, now.Bytes), saved.Reserved
 				return im.stopAt(&chunk{lines: lines, err: c.tooOld}, writer, now)
 			}
 			lines = c.lines
@@ -402,16 +408,16 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writer
 				return err
 			}
 			recent.separateAll(&c.entries, now, !passed)
-			err = im.reserve(ctx, &saved, recent.highest)
-			now.Reserved = saved.Reserved
-			c.restamp(now.Reserved)
-			if passed {
-				err = cmp.Or(err, im.saveStamps(&saved, read.stamps.take(c)))
-				now.Expired = im.Expired.Add(expired)
-				now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(cells), im.BadLines.Load()
+			if !passed {
+				writer.add(&c.entries, false)
+				passed = c.bytes >= earlier.Bytes
+				continue
 			}
-			writer.add(&c.entries, passed && err == nil)
-			passed = c.bytes >= earlier.Bytes
+			now.Expired = im.Expired.Add(expired)
+			now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(cells), im.BadLines.Load()
+			if im.hold(&held, c, &saved, recent.highest); len(read.chunks) == 0 || held.room >= chunkBytes {
+				err = release()
+			}
 		}
 		if err != nil {
 			return err

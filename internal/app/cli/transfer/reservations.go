@@ -2,39 +2,95 @@ package transfer
 
 import (
 	"context"
+	"slices"
 	"sort"
-	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// reservation says that the timestamps which versions chooses for a named input, from the end of the reservation
+// reservation says that the timestamps which versions chooses, from the end of the reservation
 // before it up to Until, are written Shift later. There no other import chooses any.
 type reservation struct {
 	Until tern.Timestamp `json:"until"`
 	Shift tern.Timestamp `json:"shift,omitzero"`
 }
 
-// reserve extends a checkpoint's reservations beyond a timestamp. They begin with a millisecond, and double.
-func (im *Import) reserve(ctx context.Context, saved *checkpoint, beyond tern.Timestamp) error {
-	last := reservation{Until: saved.Timestamp}
-	if n := len(saved.Reserved); n > 0 {
-		last = saved.Reserved[n-1]
+// batch is the chunks that wait for their timestamps to be reserved and saved. They share one call and one sync.
+type batch struct {
+	chunks []*chunk
+	room   int64
+	stamps []stamp
+	spans  []tern.TimeSpan
+}
+
+// lastReservation returns the zero one if there is none.
+func (c *checkpoint) lastReservation() (last reservation) {
+	if n := len(c.Reserved); n > 0 {
+		last = c.Reserved[n-1]
 	}
-	if im.Stream || im.Timestamp != tern.ServerTime || last.Until > beyond {
-		return nil
+	return last
+}
+
+// hold adds a chunk, for which no timestamp beyond highest was chosen. A stream asks for just those that it uses, since two that took
+// all the time that passes would push each other ever further ahead. The spans of a named input begin with a millisecond, and double.
+func (im *Import) hold(b *batch, c *chunk, saved *checkpoint, highest tern.Timestamp) {
+	b.chunks, b.room = append(b.chunks, c), b.room+c.room
+	if !c.stamped || im.Timestamp != tern.ServerTime {
+		return
 	}
-	for last.Until <= beyond {
-		micros := min(max(last.Until-saved.Timestamp, 1000), wire.MaxReservedMicros)
-		start, err := im.Client.ReserveTimestamps(ctx, im.Table, last.Until+last.Shift, time.Duration(micros)*time.Microsecond)
+	if im.Stream {
+		b.stamps = append(b.stamps, stamp{Bytes: c.bytes, Timestamp: c.timestamp})
+	}
+	from := max(c.timestamp, saved.lastReservation().Until)
+	if n := len(b.spans); n > 0 {
+		from = max(from, tern.Timestamp(b.spans[n-1].From+b.spans[n-1].Micros))
+	}
+	for from <= highest {
+		micros := max(from-saved.Timestamp, 1000)
+		if im.Stream {
+			micros = highest + 1 - from
+		}
+		micros = min(micros, wire.MaxReservedMicros)
+		b.spans, from = append(b.spans, tern.TimeSpan{From: int64(from), Micros: int64(micros)}), from+micros
+	}
+}
+
+// release empties a batch into the writers, once the progress file has its timestamps.
+func (im *Import) release(ctx context.Context, b *batch, saved *checkpoint, writer *writers) error {
+	if last := saved.lastReservation(); len(b.spans) > 0 {
+		asked := slices.Clone(b.spans)
+		asked[0].From = max(asked[0].From, int64(last.Until+last.Shift))
+		starts, err := im.Client.ReserveTimestamps(ctx, im.Table, asked)
 		if err != nil {
 			return err
 		}
-		last = reservation{Until: last.Until + micros, Shift: start - last.Until}
-		saved.Reserved = append(saved.Reserved, last)
+		for i, span := range b.spans {
+			saved.addReservation(reservation{Until: tern.Timestamp(span.From + span.Micros), Shift: tern.Timestamp(starts[i] - span.From)})
+		}
 	}
-	return im.save(*saved)
+	if saved.addStamps(b.stamps) || len(b.spans) > 0 {
+		if err := im.save(*saved); err != nil {
+			return err
+		}
+	}
+	for _, c := range b.chunks {
+		c.restamp(saved.Reserved)
+		writer.add(&c.entries, true)
+	}
+	*b = batch{}
+	return nil
+}
+
+// addReservation also forgets those that lie before all of a stream's stamps.
+func (c *checkpoint) addReservation(next reservation) {
+	if n := len(c.Reserved); n > 0 && c.Reserved[n-1].Shift == next.Shift {
+		c.Reserved = c.Reserved[:n-1]
+	}
+	for len(c.Stamps) > 0 && len(c.Reserved) > 0 && c.Reserved[0].Until <= c.Stamps[0].Timestamp {
+		c.Reserved = c.Reserved[1:]
+	}
+	c.Reserved = append(c.Reserved, next)
 }
 
 // restamp gives the cells that have no timestamp the one that was chosen for their line, within its reservation if it has one.

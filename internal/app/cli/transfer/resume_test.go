@@ -13,6 +13,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
 // Some runs break off. Half of those also lose their progress, as after a kill, so that the next sends their lines again.
@@ -73,7 +74,7 @@ func (r rig) versions(table string) (all []string) {
 }
 
 // B229.
-func TestBugAResumedImportWritesAgainWhatWasDropped(t *testing.T) {
+func TestBugAnImportResumesAfterADropOnlyIfForced(t *testing.T) {
 	r, broken := newRig(t), errors.New("the input broke off")
 	const first, rest = "key,f:v\na,1\nn,2\n", "z,3\n"
 	for name, drop := range map[string]func(table string) error{
@@ -92,18 +93,57 @@ func TestBugAResumedImportWritesAgainWhatWasDropped(t *testing.T) {
 	} {
 		for _, stream := range []bool{false, true} {
 			job := r.job(fmt.Sprint(name, stream), CSV, []byte("m"))
+			force := false
 			run := func(in io.Reader) error {
-				return (&Import{Job: job, Timestamp: tern.ServerTime, Stream: stream, OnNote: func(string) {}}).Run(t.Context(), in)
+				return (&Import{Job: job, Timestamp: tern.ServerTime, Stream: stream, Force: force}).Run(t.Context(), in)
 			}
 			if err := run(io.MultiReader(strings.NewReader(first), iotest.ErrReader(broken))); !errors.Is(err, broken) {
 				t.Fatal(err)
 			}
 			testkit.Check(t, drop(job.Table))
 			job.Resume = true
+			left := r.cells(job.Table)
 			err := run(strings.NewReader(first + rest))
-			if cells := r.cells(job.Table); stream && !strings.Contains(fmt.Sprint(err), "rows dropped") || !stream && (err != nil || len(cells) != 3) {
+			if cells := r.cells(job.Table); !strings.Contains(fmt.Sprint(err), "rows dropped") || !slices.Equal(cells, left) {
 				t.Errorf("%s: the resumed import gave %v, and left %q", job.Table, err, cells)
 			}
+			force = true
+			testkit.Check(t, run(strings.NewReader(first+rest)))
+			testkit.Equal(t, "the cells", len(r.cells(job.Table)), len(left)+1)
+		}
+	}
+}
+
+// B339 and B340.
+func TestBugANewFamilyChangesNothingOfHowAnImportResumes(t *testing.T) {
+	r := newRig(t)
+	im := &Import{Job: r.job("t", CSV), Timestamp: 7, Pipe: true, OnNote: func(string) {}}
+	if _, err := r.importText(im, "key,f:v\na,1\nb"); !errors.Is(err, errNoLineEnd) {
+		t.Fatal(err)
+	}
+	testkit.Check(t, r.client.Table("t").Apply(t.Context(), []byte("a"), tern.Put("f", []byte("v"), 7, []byte("mended"))))
+	testkit.Check(t, r.client.AlterTable(t.Context(), "t", tern.AddFamily("alerts", tern.Rule{})))
+	im.Resume = true
+	if _, err := r.importText(im, "key,f:v\na,9\nb,2\n"); !errors.Is(err, errChanged) {
+		t.Fatalf("another input gave %v", err)
+	}
+	_, err := r.importText(im, "key,f:v\na,1\nb,2\n")
+	testkit.Check(t, err)
+	testkit.Equal(t, "the cells", strings.Join(r.cells("t"), "|"), "a f:v@7=mended|b f:v@7=2")
+}
+
+// B341. The job is as 0.1.0 wrote it, which took no time from a field that the key lacks.
+func TestBugAnImportThatBeganWithoutTimesDoesNotResumeWithThem(t *testing.T) {
+	r := newRig(t)
+	im, _ := r.readings("t", CSV, "{id}")
+	const job = "import csv to t, literal false, timestamp -1, key {id}, time none, family f, keep case false, decimal unnamed"
+	testkit.Check(t, im.save(checkpoint{Version: checkpointVersion, Job: job, Timestamp: nine}))
+	for _, timeField := range []string{"", mapping.NoTime} {
+		m, err := mapping.New("{id}", timeField, "f", mapping.Times{})
+		testkit.Check(t, err)
+		im.Readings.Mapping, im.Resume = m, true
+		if _, err := r.importText(im, "id,time,a\nx,8s,1\n"); (err == nil) != (timeField != "") {
+			t.Fatalf("with the time %q it gave %v", timeField, err)
 		}
 	}
 }

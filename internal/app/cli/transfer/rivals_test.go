@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,4 +41,56 @@ func TestBugASecondExportLeavesTheFirstsFileAlone(t *testing.T) {
 		testkit.Check(t, first.Close())
 		testkit.Check(t, second.ToFile(t.Context(), path))
 	}
+}
+
+// B342.
+func TestBugAnImportThatRunsCannotBeResumed(t *testing.T) {
+	r := newRig(t)
+	const text = "key,f:v\na,1\n"
+	first := &Import{Job: r.job("t", CSV), Timestamp: tern.ServerTime}
+	second := &Import{Job: first.Job, Timestamp: tern.ServerTime}
+	second.Resume = true
+	testkit.Check(t, first.Run(t.Context(), io.MultiReader(strings.NewReader(text), after(func() {
+		if _, err := r.importText(second, text); !strings.Contains(fmt.Sprint(err), "another import") {
+			t.Errorf("the second gave %v", err)
+		}
+	}))))
+	left, _ := filepath.Glob(first.ProgressFile + "*")
+	testkit.Equal(t, "the files that are left", len(left), 0)
+}
+
+// B343. The progress files say that both streams were read in one millisecond. Each is then sent again, as after a kill.
+func TestBugStreamsOverwriteNothingOfEachOtherAndResumeAsTheyBegan(t *testing.T) {
+	r := newRig(t)
+	const lines = 50
+	job, text := r.job("t", CSV), "key,f:v\n"+strings.Repeat("k,1\n", lines)
+	job.Resume = true
+	for i := range 2 {
+		im := &Import{Job: job, Timestamp: tern.ServerTime, Stream: true, Pipe: true}
+		begun := checkpoint{Version: checkpointVersion, Job: im.job(), Stamps: []stamp{{Bytes: int64(len(text)), Timestamp: nine}}}
+		testkit.Check(t, im.save(begun))
+		if _, err := r.importText(im, text+"k"); err == nil {
+			t.Fatal("it did not break off")
+		}
+		ended, err := im.load(t.Context(), begun)
+		testkit.Check(t, err)
+		begun.Reserved = ended.Reserved
+		testkit.Check(t, im.save(begun))
+		_, err = r.importText(im, text)
+		testkit.Check(t, err)
+		testkit.Equal(t, "the cells", len(r.cells("t")), (i+1)*lines)
+	}
+}
+
+// B351.
+func TestBugAnImportNeedsNoMaster(t *testing.T) {
+	r := newRig(t)
+	im := &Import{Job: r.job("t", CSV), Timestamp: tern.ServerTime}
+	testkit.Equal(t, "the cells", len(r.cells("t")), 0)
+	for _, master := range r.cluster.Masters {
+		master.Kill()
+	}
+	_, err := r.importText(im, "key,f:v\na,1\n")
+	testkit.Check(t, err)
+	testkit.Equal(t, "the cells", len(r.cells("t")), 1)
 }

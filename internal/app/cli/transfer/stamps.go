@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/terntables/tern"
@@ -85,21 +84,21 @@ type version struct {
 	columns   uint64 // A bit for each column that has a cell at it. Two that share a bit only cost a microsecond.
 }
 
-// toSave returns the furthest point up to now from which a run would write the same versions, with its stamps.
-func (v *versions) toSave(now checkpoint, stamps []stamp) checkpoint {
+// toSave returns the furthest point up to now from which a run would write the same versions, with its timestamps.
+func (v *versions) toSave(now, saved checkpoint) checkpoint {
 	if v.stream && len(v.latest) > 0 {
 		now = v.resumable
 	}
-	now.Stamps = stampsBeyond(stamps, now.Bytes)
+	now.Stamps, now.Reserved = stampsBeyond(saved.Stamps, now.Bytes), saved.Reserved
 	return now
 }
 
 // toSaveAtEnd is toSave when the input has broken off. The next line gets a new stamp, unless an earlier run has gone further.
-func (v *versions) toSaveAtEnd(now checkpoint, stamps []stamp) checkpoint {
-	if next := stampsBeyond(stamps, now.Bytes); len(next) == 0 || next[0].Timestamp > v.highest {
+func (v *versions) toSaveAtEnd(now, saved checkpoint) checkpoint {
+	if next := stampsBeyond(saved.Stamps, now.Bytes); len(next) == 0 || next[0].Timestamp > v.highest {
 		clear(v.latest)
 	}
-	return v.toSave(now, stamps)
+	return v.toSave(now, saved)
 }
 
 // separateAll takes the entries of the chunk that begins at a point, and that an earlier run may have dealt with.
@@ -143,35 +142,9 @@ func (v *versions) separate(e *entries, l *line) {
 	l.chosen = next.timestamp
 }
 
-// unsavedStamps has the stamps of the last chunks that were read. They are saved together, since each save waits for a sync.
-type unsavedStamps struct {
-	mu     sync.Mutex
-	stamps []stamp
-}
-
-func (u *unsavedStamps) add(s stamp) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.stamps = append(u.stamps, s)
-}
-
-// take returns the stamps to save before a chunk is written. It must be given the chunks in order.
-func (u *unsavedStamps) take(c *chunk) (taken []stamp) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if c.stamped && len(u.stamps) > 0 && u.stamps[0].Bytes <= c.bytes {
-		taken, u.stamps = u.stamps, nil
-	}
-	u.stamps = stampsBeyond(u.stamps, c.bytes)
-	return taken
-}
-
-// saveStamps adds timestamps to the progress file, before any cell is written with them.
-func (im *Import) saveStamps(saved *checkpoint, stamps []stamp) error {
-	if len(stamps) == 0 || im.ProgressFile == "" {
-		return nil
-	}
-	all := slices.Clone(saved.Stamps)
+// addStamps reports whether any was new.
+func (c *checkpoint) addStamps(stamps []stamp) bool {
+	all := slices.Clone(c.Stamps)
 	for _, next := range stamps {
 		at, found := slices.BinarySearchFunc(all, next.Bytes, func(s stamp, bytes int64) int { return cmp.Compare(s.Bytes, bytes) })
 		if found {
@@ -180,9 +153,7 @@ func (im *Import) saveStamps(saved *checkpoint, stamps []stamp) error {
 			all = slices.Insert(all, at, next)
 		}
 	}
-	if slices.Equal(all, saved.Stamps) {
-		return nil
-	}
-	saved.Stamps = all
-	return im.save(*saved)
+	changed := !slices.Equal(all, c.Stamps)
+	c.Stamps = all
+	return changed
 }

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// DropMark is how far a table has come in the changes that can take cells from it. A job that is
+// resumed compares it with the one from before its first write. Deletes of single rows do not change it.
+type DropMark struct {
+	Ticket   ids.Ticket        `json:"ticket,omitzero"`    // The highest of any drop of rows.
+	Families map[string]uint64 `json:"families,omitempty"` // The version at which each was made.
+	Version  uint64            `json:"version,omitzero"`   // Of the table. Zero if it is not known.
+}
+
+// Spares reports whether no cell can have been dropped from the present families since an earlier mark. Two alterations may
+// have tightened a rule and loosened it again. One is in force still, and so would expire the same cells again.
+func (m DropMark) Spares(earlier DropMark) bool {
+	for name, born := range m.Families {
+		if before, was := earlier.Families[name]; was && before != born {
+			return false
+		}
+	}
+	return m.Ticket == earlier.Ticket && (earlier.Version == 0 || m.Version <= earlier.Version+1)
+}
+
+// DropMark returns a table's present one.
+func (c *Client) DropMark(ctx context.Context, name string) (DropMark, error) {
+	table, err := c.Describe(ctx, name)
+	if err != nil {
+		return DropMark{}, err
+	}
+	mark := DropMark{Version: table.Version, Families: map[string]uint64{}}
+	for _, f := range table.Families {
+		mark.Families[f.Name] = f.Born
+	}
+	ticket, err := toCatalog(ctx, c, wire.LastDrop, &wire.LastDropRequest{Table: table.ID})
+	if errs.Is(err, errs.Unimplemented) { // The server has yet to be upgraded.
+		return mark, nil
+	} else if err != nil {
+		return mark, err
+	}
+	mark.Ticket = *ticket
+	return mark, nil
+}
+
+// ReserveTimestamps returns the starts of spans that no other caller gets.
+func (c *Client) ReserveTimestamps(ctx context.Context, name string, spans []wire.TimeSpan) (starts []int64, _ error) {
+	var end int64
+	for part := range slices.Chunk(slices.Clone(spans), wire.MaxReservedSpans) {
+		part[0].From = max(part[0].From, end)
+		given, err := toCatalog(ctx, c, wire.ReserveTimestamps, &wire.ReserveTimestampsRequest{Name: name, Spans: part})
+		if err != nil && !errs.Is(err, errs.Unimplemented) { // As above.
+			return nil, err
+		}
+		for i, span := range part {
+			start := max(span.From, end)
+			if err == nil && i < len(*given) {
+				start = (*given)[i]
+			}
+			starts, end = append(starts, start), start+span.Micros
+		}
+	}
+	return starts, nil
+}
+
+// toCatalog makes a call that may be repeated to the server of the catalog's first tablet, on which all clients agree without a master.
+func toCatalog[Request, Reply any](ctx context.Context, c *Client, method rpc.Method[Request, Reply], request *Request) (reply *Reply, err error) {
+	directory := c.directory.Get
+	err = c.retrying(ctx, func() error {
+		d, err := directory(ctx)
+		if directory = c.directory.Refresh; err != nil {
+			return err
+		}
+		addr := locate.CatalogOwner(d, locate.Place{})
+		if addr == "" {
+			return errs.New(errs.Unreachable, "no server has the catalog: check that a table server is running")
+		}
+		reply, err = watched(ctx, c, addr, method, request, func(context.Context, time.Duration) error {
+			if c.answers(addr) {
+				return nil
+			}
+			return errs.New(errs.Unknown, "the server at %s has stopped answering", addr)
+		})
+		return harmless(err)
+	})
+	return reply, err
+}

@@ -1,0 +1,36 @@
+package wire
+
+import (
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/rpc"
+)
+
+// The calls that an import makes to the server of the catalog's first tablet.
+const (
+	// LastDrop returns the highest ticket that any of a table's tablets has.
+	LastDrop = rpc.Method[LastDropRequest, ids.Ticket]("last-drop")
+	// ReserveTimestamps returns where each span starts, once it has been moved past those of other callers and the one before it.
+	ReserveTimestamps = rpc.Method[ReserveTimestampsRequest, []int64]("reserve-timestamps")
+)
+
+// LastDropRequest names a table.
+type LastDropRequest struct {
+	Table ids.Table
+}
+
+// These bound one span, and the spans of one request.
+const (
+	MaxReservedMicros = 1_000_000
+	MaxReservedSpans  = 1024
+)
+
+// ReserveTimestampsRequest asks for spans of a table's timestamps, in order.
+type ReserveTimestampsRequest struct {
+	Name  string
+	Spans []TimeSpan
+}
+
+// TimeSpan is so many timestamps in a row.
+type TimeSpan struct {
+	From, Micros int64
+}

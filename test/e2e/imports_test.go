@@ -1,0 +1,51 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/terntables/tern/internal/base/testkit"
+)
+
+// B349.
+func TestBugAVersionLimitNeedsForceIfItsSampleSettlesNothing(t *testing.T) {
+	t.Parallel()
+	c, path := up(t, t.TempDir()), filepath.Join(t.TempDir(), "in.csv")
+	text := []byte("key,r:v\nz,1\nz,2\nz,3\n")
+	for i := range 100_000 {
+		text = fmt.Appendf(text, "k%d,1\n", i)
+	}
+	must(t, os.WriteFile(path, text, 0o600))
+	c.run("table create t r")
+	c.run("import t %s", path)
+	c.tern("table", "alter", "t", "--set", "r:versions=1").fails("--force")
+}
+
+// B350.
+func TestBugPutTakesNoDateForMicroseconds(t *testing.T) {
+	t.Parallel()
+	tern(t, "put", "t", "k", "r:v=1", "--timestamp", "20270108").fails("may be a date")
+}
+
+// B348.
+func TestBugATokenThatMayOnlyWriteDeletesInAClusterOfVersion5(t *testing.T) {
+	t.Parallel()
+	c, token := &cluster{t: t, dir: t.TempDir()}, filepath.Join(t.TempDir(), "token")
+	c.up = start(t, t.TempDir(), nil, testkit.EarlierProgram(t, testkit.Version5Commit), "up", "--dir", c.dir, "--port", "0", "--servers", "1", "--secure")
+	t.Cleanup(func() {
+		_ = c.up.Cmd.Process.Signal(syscall.SIGTERM)
+		c.up.exitCode()
+	})
+	eventually(t, "it serves", func() bool { return strings.Contains(c.up.Stdout.String()+c.up.Stderr.String(), "is serving") })
+	c.run("table create t r")
+	c.run("token create w --write t --out %s", token)
+	c.run("put t a r:v=1")
+	c.run("delete t a --token-file %s", token)
+	c.tern("get", "t", "a").fails()
+	c.run("table alter t --protected")
+	c.tern("delete", "t", "a", "--token-file", token).fails("protected")
+}
