@@ -729,3 +729,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2349](2349-b349-version-limit-past-the-sample.md) B349: A limit on versions wiped history beyond its sample
 - [2350](2350-b350-put-took-a-date-for-1970.md) B350: `--timestamp 20270108` meant a time in 1970
 - [2351](2351-b351-import-needed-a-master.md) B351: An import failed while no master led
+- [2354](2354-b354-a-drop-landed-after-its-call.md) B354: a drop of rows landed after its call had returned

@@ -381,7 +381,7 @@ func TestBugACancelledWriteWaitsLongOverAVerySlowLink(t *testing.T) {
 		defer cancel()
 		cancelled := make(chan time.Time, 1)
 		st.before(step(host, string(wire.Write), nil), func() func() {
-			time.AfterFunc(time.Second, st.owner.Pause())
+			time.AfterFunc(15*time.Second, st.owner.Pause())
 			time.AfterFunc(100*time.Millisecond, func() { cancel(); cancelled <- time.Now() })
 			return func() {}
 		})

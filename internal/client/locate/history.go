@@ -44,7 +44,8 @@ func (d *Directory) enter(from uint64, seen wire.Seen, unchecked *wire.HistoryRe
 
 // rowMethods are those that CheckWrites stands before.
 var rowMethods = []string{
-	string(wire.Write), string(wire.RelayWrite), string(wire.CheckAndMutate), string(wire.Modify), string(wire.PutIfAbsent), string(wire.Read), string(wire.Reduce),
+	string(wire.Write), string(wire.RelayWrite), string(wire.CheckAndMutate), string(wire.Modify), string(wire.PutIfAbsent),
+	string(wire.Read), string(wire.Reduce),
 }
 
 // tellPool needs d.mu. A call may have passed CheckWrites in the old timeline and be sent in the new one, so the pool must stop it.

@@ -90,6 +90,7 @@ type waitingDrop struct {
 	version  uint64 // As in control.Order.
 	validity *late.Validity
 	written  time.Duration // That of its tablet, when its rows were blocked.
+	flight   *flight       // Nil until it is about to be committed.
 
 	err   error // Nil if it was carried out. Whoever takes it from the tablet sets this, and then closes ended.
 	ended chan struct{}
@@ -328,6 +329,7 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 	defer func() {
 		for _, d := range all {
 			d.end(cmp.Or(d.err, err))
+			tg.endFlight(d.flight)
 		}
 	}()
 	batch = slices.DeleteFunc(slices.Clone(batch), func(tab *tabletState) bool { return len(drops[tab]) == 0 })
@@ -371,11 +373,14 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 	}
 	tg.mu.Unlock()
 	began := time.Now()
-	// Reads go on throughout. Nobody is told of the drop before they see it.
+	// Reads go on while its caller waits. Nobody is told of the drop before they see it.
 	err = tg.whilePaused(batch, pausing{commit: func(revisions []maintenance.Revision, _ *attempt) error {
 		// Writes have stopped, so any that is made after the terms run out follows the drop.
 		overdue := false
 		for _, d := range wanted {
+			if !d.cancels && d.flight == nil {
+				d.flight = tg.addFlight(&flight{table: d.at.Table, terms: termsOf(d.validity), drop: d})
+			}
 			d.err = tg.Late.Check(d.validity, 0)
 			overdue = overdue || d.err != nil
 		}

@@ -3,6 +3,7 @@ package tabletgroup
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // A write that has its place in the log cannot be cancelled, and is not seen until it is durable. Its caller may give it up and
 // return before that, and from then on its rows must not change. So a read of those rows waits for the write's outcome.
 
-// flight is a client's write, from before its terms are checked until it is refused or durable.
+// flight is a client's write or drop of rows, from before its terms are checked until it is refused or durable.
 type flight struct {
 	table ids.Table
 	rows  iter.Seq[[]byte]
@@ -26,6 +27,8 @@ type flight struct {
 	cancellations uint64
 
 	last ids.Position // Of its records, if it has any. Guarded by Group.mu.
+
+	drop *waitingDrop // Unless it is nil, it takes the place of rows and last.
 }
 
 type flights struct {
@@ -38,10 +41,14 @@ func termsOf(validity *late.Validity) iter.Seq[*late.Validity] {
 	return func(yield func(*late.Validity) bool) { _ = validity != nil && yield(validity) }
 }
 
-// beginFlight begins a flight, which endFlight must end.
+// beginFlight begins that of a write, which endFlight must end.
 func (tg *Group) beginFlight(table ids.Table, rows iter.Seq[[]byte], terms iter.Seq[*late.Validity]) *flight {
-	f := &flight{table: table, rows: rows, terms: terms, cancellations: tg.Late.Cancellations()}
-	for validity := range terms {
+	return tg.addFlight(&flight{table: table, rows: rows, terms: terms})
+}
+
+func (tg *Group) addFlight(f *flight) *flight {
+	f.cancellations = tg.Late.Cancellations()
+	for validity := range f.terms {
 		if end := validity.EarliestEnd(); f.runsOut == 0 || end < f.runsOut {
 			f.runsOut = end
 		}
@@ -86,14 +93,26 @@ func (tg *Group) AwaitAbandoned(ctx context.Context, table ids.Table, ranges []k
 		last = max(last, f.last)
 	}
 	tg.mu.Unlock()
-	if last <= tg.Log.Durable() {
+	drops := slices.DeleteFunc(abandoned, func(f *flight) bool { return f.drop == nil })
+	if last <= tg.Log.Durable() && len(drops) == 0 {
 		return nil
 	}
 	defer tg.waitingReads.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, maxReadWait)
 	defer cancel()
-	if tg.waitingReads.Add(1) > maxWaitingReads || tg.Log.Wait(ctx, last) != nil {
-		return errs.New(errs.NotServing, "%s waits for its storage nodes to take an earlier write to these rows", tg.Owner.Name)
+	if tg.waitingReads.Add(1) > maxWaitingReads || tg.Log.Wait(ctx, last) != nil || awaitDrops(ctx, drops) != nil {
+		return errs.New(errs.NotServing, "%s waits for an earlier change to these rows to be stored", tg.Owner.Name)
+	}
+	return nil
+}
+
+func awaitDrops(ctx context.Context, drops []*flight) error {
+	for _, f := range drops {
+		select {
+		case <-f.drop.ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	return nil
 }
@@ -127,6 +146,9 @@ func (f *flight) givenUp(guard *late.Guard) bool {
 }
 
 func (f *flight) touches(rows keys.Set) bool {
+	if f.drop != nil {
+		return len(rows.Overlapping(f.drop.rows.Intersect(f.drop.at.Keys))) > 0
+	}
 	for row := range f.rows {
 		if rows.Contains(row) {
 			return true
