@@ -15,7 +15,7 @@ Turning the guard's refusals into 502 was the first idea. It would have broken c
 
 ## Test
 
-`TestTheGuardRefusesNoConfirmationOfAWrite`.
+`TestTheGuardRefusesNoConfirmationOfAWrite`. `TestEveryCallAndPageIsClosedToThoseWithoutTheRight` required the 401. It now requires that a made-up secret gets every caller `unknown`.
 
 ## Cost
 

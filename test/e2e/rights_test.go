@@ -78,7 +78,7 @@ var allowed = map[string]string{
 	"GET /healthz": everyone, "GET /metrics": monitors,
 	"GET /{$}": bearers, "GET /assets/": bearers, "GET /api/tables": bearers, "GET /api/rows": readers, "GET /api/plot": readers,
 
-	"/v1/": bearers, "GET /v1/openapi.yaml": bearers, "GET /v1/writes/{secret}": bearers, "POST /v1/writes/{secret}": bearers,
+	"/v1/": bearers, "GET /v1/openapi.yaml": bearers, "GET /v1/writes/{secret}": everyone, "POST /v1/writes/{secret}": everyone,
 	"GET /v1/tables/{table}/rows": readers, "GET /v1/tables/{table}/count": readers, "GET /v1/tables/{table}/series": readers,
 	"GET /v1/tables/{table}/latest": readers, "POST /v1/tables/{table}/latest": readers, "POST /v1/tables/{table}/rows": writers,
 }
@@ -245,6 +245,9 @@ func (w *walk) pages(n local.Node) {
 				caller = "none"
 			}
 			w.judge(n, pattern, caller, cmp.Or(allowed[pattern], admins), got, body)
+			if strings.HasSuffix(pattern, "{secret}") && !strings.Contains(body, "waiting for no such write") {
+				w.Errorf("a made-up secret gets %q the answer %s", caller, body)
+			}
 			if reads := caller == "node" || slices.Contains(strings.Fields(readers), caller); pattern == "GET /api/tables" && strings.Contains(body, `"t"`) != reads {
 				w.Errorf("%q is shown the tables %s", caller, body)
 			}
