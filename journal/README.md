@@ -730,3 +730,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2350](2350-b350-put-took-a-date-for-1970.md) B350: `--timestamp 20270108` meant a time in 1970
 - [2351](2351-b351-import-needed-a-master.md) B351: An import failed while no master led
 - [2354](2354-b354-a-drop-landed-after-its-call.md) B354: a drop of rows landed after its call had returned
+- [2331](2331-b331-a-roll-gave-up-on-its-witnesses.md) B331: a roll gave up on witnesses that were running
+- [2330](2330-b330-a-log-of-two-copies-had-no-witness.md) B330: a log of two copies had no witness

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -88,4 +89,60 @@ func TestBugAMarkThatCannotBeReadCountsAsZero(t *testing.T) {
 		all(mend, restore)()
 		logTailRequire(st, boot, "a", "acknowledged")
 	})
+}
+
+// B331. With one zone frozen, the nodes beside the other two holders keep their leases, but hear of nothing. If the log left the zone
+// out now, only the two holders and etcd would know, and etcd may be on their disks.
+func TestBugARollGivesUpOnWitnessesThatRun(t *testing.T) {
+	s := threeZones()
+	s.Stores = 6
+	onStage(t, s, func(st *stage) {
+		st.put("a", "old")
+		time.Sleep(5 * time.Second)
+		holders := st.holdersOfOwner()
+		witnesses := hostsOf(st.witnessBeside(holders[0]), st.witnessBeside(holders[2]))
+		defer toEach(st.zoneOf(holders[1]), (*node).freeze)()
+		defer all(witnesses[0].LagWatches(time.Minute), witnesses[1].LagWatches(time.Minute), st.Cut(hostsOf(st.owner), witnesses))()
+		for began := time.Now(); time.Since(began) < serviceLimit; {
+			if put(st.within(time.Second), st.admin, "a", "new") == nil {
+				break
+			}
+		}
+		if st.rows(notes)[0].Owner.Name == st.owner.Name {
+			t.Error("the server goes on, though only two storage nodes know where its log is")
+		}
+		st.expect("a", "new")
+	})
+}
+
+// B330. A log has left a zone out. One holder undoes its last write, and the other boots on an empty folder.
+func TestBugALogOfTwoCopiesHasNoWitness(t *testing.T) {
+	for name, undone := range map[string]bool{"a write is undone": true, "none is": false} {
+		t.Run(name, func(t *testing.T) {
+			s := threeZones()
+			s.Stores = 6
+			onStage(t, s, func(st *stage) {
+				boot := toEach(st.zoneOf(st.stores[1]), switchOff)
+				time.Sleep(15 * time.Second)
+				st.put("a", "old")
+				time.Sleep(5 * time.Second)
+				holders := slices.DeleteFunc(st.holdersOfOwner()[:3], func(n *node) bool { return slices.Contains(st.zoneOf(st.stores[1]), n) })
+				undo := diskSnapshot(holders[0], false)
+				mend := st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd })
+				st.put("a", "acknowledged")
+				restore, own := st.blackout(nil), holders[1].Disk()
+				if holders[1].SwapDisk(disk.NewMemory()); undone {
+					undo()
+				}
+				all(mend, boot, restore)()
+				reader, err := st.connect(st.within(serviceLimit))
+				st.must(err)
+				if st.admin = reader; undone { // The earlier client might notice the loss.
+					st.requireWaitFor("a", holders[1])
+					restartOnDisk(holders[1], own)
+				}
+				st.expect("a", "acknowledged")
+			})
+		})
+	}
 }

@@ -116,7 +116,11 @@ func TestNoWriteWaitsForANodeThatIsKnownToBeDown(t *testing.T) {
 						st.put("a", "meanwhile")
 					}
 					took, notes, reports := st.costOfWrites(100)
-					if regular := int64(took/time.Second) + 1; took > healthy*5/4 || notes > 0 || reports > regular {
+					limit, witnessed := healthy*5/4, len(st.stores) > registry.Copies
+					if witnessed { // B330. Each write then takes one more sync, beside a holder.
+						limit = healthy * 3 / 2
+					}
+					if regular := int64(took/time.Second) + 1; took > limit || !witnessed && notes > 0 || witnessed && notes < 100 || reports > regular {
 						t.Errorf("100 writes took %v, %d notes and %d reports to etcd, and %v while all was well", took, notes, reports, healthy)
 					}
 				})

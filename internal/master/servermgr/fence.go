@@ -198,7 +198,8 @@ func (sm *Manager) noteAwaitedStores(s *wire.Status) {
 		}
 	}
 	if slices.Sort(stores); len(stores) > 0 {
-		s.Need(fmt.Sprintf("recovery waits for %s: start each on its own disk. If one is gone for good, run tern forget-store on it%s",
+		s.Need(fmt.Sprintf("recovery waits for %s: start each on its own disk. "+
+			"If one is gone for good, run tern forget-store on it (forget-disk, if it runs on a new disk)%s",
 			strings.Join(slices.Compact(stores), ", "), advice))
 	}
 }

@@ -15,13 +15,15 @@ import (
 // hearWitnesses is for a seal that goes on without a holder's disk. If another disk has undone a record that only those two had, then
 // only a note tells of it. So those who may have one must answer, and the registry is told what they say. None is needed in that
 // holder's own failure domain, so the loss of one domain holds up no seal.
+//
+// If the segment leaves a node out, any one witness may have the note. None is needed beside a final mark, or a holder that is waited for anyway.
 func (s *sealer) hearWitnesses(ctx context.Context, holders []replicaReport) error {
 	gone := slices.IndexFunc(holders, replicaReport.mayHaveMore)
-	if gone < 0 {
+	if gone < 0 || s.segment.LeavesOut() && slices.ContainsFunc(holders, func(t replicaReport) bool { return t.absent || t.final }) {
 		return nil
 	}
 	nodes := slices.DeleteFunc(slices.Clone(s.files.View().Nodes), func(n *files.Node) bool {
-		return n.Domain == holders[gone].node.Domain || !mayHaveNotes(s.segment, n)
+		return n.Domain == holders[gone].node.Domain && !s.segment.LeavesOut() || !mayHaveNotes(s.segment, n)
 	})
 	failures := parallel.Map(listsAtOnce, nodes, func(n *files.Node) error { return s.hearNode(ctx, n) })
 	if s.segment.Masters {

@@ -33,7 +33,8 @@ type activeSegment struct {
 	ctx       context.Context
 	cancel    context.CancelFunc // Hangs up on all replicas.
 	replicas  []*replica         // Fixed. There are two or three.
-	witnesses []*witness         // Fixed. There are none unless there are three replicas.
+	leftOut   *files.Node        // Nil, or the holder that has no replica.
+	witnesses []*witness         // Fixed. With two replicas, there are only named nodes.
 	placement placement          // Fixed.
 	// namesFit is the latest view by which the segment names the right witnesses.
 	namesFit atomic.Pointer[files.View]

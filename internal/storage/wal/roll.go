@@ -127,7 +127,7 @@ func (w *Writer) due(open *activeSegment) bool {
 	return full || open.count((*replica).live) < registry.Quorum ||
 		good < registry.Copies && view.MostHealthy() > max(good, registry.Quorum-1) ||
 		excused+down > 0 && view.MostHealthy() >= registry.Quorum ||
-		open.wantsOtherWitnesses(view) && view.MostHealthy() == registry.Copies ||
+		open.wantsOtherWitnesses(view) && view.MostHealthy() >= len(open.replicas) ||
 		view.MostHealthy() >= len(open.replicas) && w.misplaced(open, view)
 }
 
@@ -193,7 +193,7 @@ func (w *Writer) responsive() bool {
 
 func (r *replica) responsive() bool { return r.live() && !r.suspectIfStalled() }
 
-// down reports whether the node has failed the log for stallAfter. A segment that leaves it out needs no witness, but is then
+// down reports whether the node has failed the log for stallAfter. A segment that leaves it out can do without a witness, but is then
 // sealed only with both other disks. So that is not done at once, or the machines of one power cut would leave each other out.
 func (r *replica) down() bool {
 	if lost := r.lostAt.Load(); lost != nil {
@@ -296,6 +296,8 @@ func (w *Writer) newLink(volume files.Volume, placement placement) *activeSegmen
 			l.record.Unconfirmed[i] = r.unconfirmed
 			r.ctx, r.cancel = context.WithCancel(l.ctx)
 			l.replicas = append(l.replicas, r)
+		} else {
+			l.leftOut = node
 		}
 	}
 	w.appointWitnesses(l)
@@ -390,7 +392,9 @@ func (w *Writer) anchorRoll(roll *registry.Roll, old, l *activeSegment) error {
 			return err
 		}
 	} else if l.record.LeavesOut() {
-		w.relieveWitnesses(old, l, stamp)
+		if w.relieveWitnesses(old, l, stamp); w.ctx.Err() != nil {
+			return w.ctx.Err()
+		}
 	}
 	answers := make(chan bool, len(l.replicas))
 	for _, r := range l.replicas {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
@@ -22,7 +23,8 @@ import (
 // copy, or for a witness: the storage nodes that its segment names. If the cluster has too few to name (see mustHaveWitness), the
 // registry will do, or those who tell it later, though it may be on the same two disks. If they all fail, the record goes without.
 //
-// A segment that leaves a node out needs none. Its record says that both copies have everything, so no seal believes one alone.
+// The record of a segment that leaves a node out says that both copies have everything, so no seal believes one while the other is away.
+// But one may be back without its disk. So such a segment asks the nodes that it can name, of which any one will do, and nobody else.
 
 const (
 	// witnessHedge is how long each rank of witnesses has before the next is asked too, and the pause after a failure.
@@ -78,20 +80,22 @@ func (wit *witness) prompt(now time.Time) bool {
 
 // appointWitnesses is for an active segment that has its replicas, and is not yet registered.
 func (w *Writer) appointWitnesses(l *activeSegment) {
-	if l.record.OnlyNamed = true; len(l.replicas) < registry.Copies {
-		return
-	}
+	l.record.OnlyNamed = true
 	seg, holders := l.record, l.nodes()
 	tell := func(ctx context.Context, n *files.Node, now registry.Progress, keep bool) error {
 		request := &storerpc.WitnessRequest{To: n.To, Name: storefmt.Segment(seg.File, seg.Group), Synced: now.Synced, Keep: keep}
 		_, err := storerpc.Witness.Call(ctx, w.config.Files.Pool(), n.Addr, request)
 		return err
 	}
-	for i, n := range chooseWitnesses(w.config.Files.View(), holders, l.placement.seed) {
+	for i, n := range l.chooseWitnesses(w.config.Files.View(), l.placement.seed) {
 		l.record.Witnesses[i] = n.Name
+		beside := elsewhere
+		if !seg.LeavesOut() {
+			beside = besideWhich(holders, n)
+		}
 		var calls atomic.Int64
 		l.witnesses = append(l.witnesses, &witness{
-			rank: namedNode, name: n.Name, beside: besideWhich(holders, n),
+			rank: namedNode, name: n.Name, beside: beside,
 			call: func(ctx context.Context, now registry.Progress) error {
 				if calls.Add(1) <= rareWitnessCalls {
 					ctx = rpc.Rare(ctx)
@@ -99,6 +103,9 @@ func (w *Writer) appointWitnesses(l *activeSegment) {
 				return tell(ctx, cmp.Or(w.config.Files.View().Node(n.Name), n), now, true) // It may have restarted elsewhere.
 			},
 		})
+	}
+	if seg.LeavesOut() {
+		return
 	}
 	l.witnesses = append(l.witnesses, &witness{
 		rank: theRegistry, beside: elsewhere, paced: true,
@@ -124,31 +131,37 @@ func (w *Writer) appointWitnesses(l *activeSegment) {
 // relieveWitnesses has a segment's holders and witnesses remember the roll to one that leaves a node out. From then on only the
 // registry says that two copies have everything, and it may be on the same two disks. Writes go on meanwhile, with witnesses.
 //
-// If too few answer in time, it turns to all that could stand in for them, and waits until they count as down.
+// If too few answer in time, it turns to all that could stand in for them, until the registry has too few of those running.
+// If they run and never answer, this machine is cut off, and the writer gives up.
 func (w *Writer) relieveWitnesses(old, next *activeSegment, stamp timeline.Position) {
-	view := w.config.Files.View()
-	fit, holders := fitWitnesses(view), next.nodes()
-	volume, _ := view.Volume(next.record.File.Volume)
-	for _, n := range volume.Nodes {
-		if n != nil && len(holders) < registry.Copies && besideWhich(holders, n) == elsewhere {
-			holders = append(holders, n)
+	view, holders := w.config.Files.View(), append(next.nodes(), next.leftOut)
+	nodes := slices.DeleteFunc(slices.Clone(view.Nodes), func(n *files.Node) bool {
+		return !n.Answering() || holds(next.record, n) || !holds(old.record, n) && !slices.Contains(old.record.Witnesses[:], n.Name)
+	})
+	began, retry := time.Now(), new(backoff.Backoff)
+	for timeout := witnessTimeout; !w.tellOfRoll(nodes, holders, stamp, timeout) && retry.Wait(w.ctx) == nil; timeout = longestWitnessTimeout {
+		if nodes = standInWitnesses(w.config.Files.View(), old.record, next.record, holders); !wouldCover(nodes, holders) {
+			return
+		}
+		if time.Since(began) >= cutOffAfter {
+			w.giveUp(errs.New(errs.Unknown, "log %v is cut off from the storage nodes that could witness its roll", w.config.Log))
+			return
 		}
 	}
-	var named, standIns []*files.Node
-	chosen := map[int]int{}
+}
+
+// standInWitnesses picks some of the nodes that could remember a roll. A holder whose failure has caused it is not among them.
+func standInWitnesses(view *files.View, old, next Segment, holders []*files.Node) (standIns []*files.Node) {
+	fit, chosen := fitWitnesses(view), map[int]int{}
 	for _, i := range rand.Perm(len(view.Nodes)) {
 		n := view.Nodes[i]
-		if n.Answering() && (holds(old.record, n) || slices.Contains(old.record.Witnesses[:], n.Name)) && !holds(next.record, n) {
-			named = append(named, n)
-		}
-		if beside := besideWhich(holders, n); fit[n] && n.Answering() && !holds(next.record, n) && beside != leftOut && chosen[beside] < standInsEach {
+		failed := holds(old, n) && !n.Answering()
+		if beside := besideWhich(holders, n); fit[n] && !failed && !holds(next, n) && beside != leftOut && chosen[beside] < standInsEach {
 			standIns = append(standIns, n)
 			chosen[beside]++
 		}
 	}
-	if !w.tellOfRoll(named, holders, stamp, witnessTimeout) && wouldCover(standIns, holders) {
-		w.tellOfRoll(standIns, holders, stamp, longestWitnessTimeout)
-	}
+	return standIns
 }
 
 // tellOfRoll reports whether enough of some nodes have remembered a stamp in time. The others hear of it from the registry.
@@ -193,12 +206,15 @@ func (l *activeSegment) onTwo() int64 { return l.quorum(func(r *replica) int64 {
 // witnessed returns how many bytes of a segment may be acknowledged, and finds a witness for the rest. It needs w.mu.
 func (w *Writer) witnessed(l *activeSegment) int64 {
 	onTwo := l.onTwo()
-	if len(l.replicas) < registry.Copies {
+	if len(l.witnesses) == 0 {
 		return onTwo
 	}
-	laggard := slices.Index(l.replicas, slices.MinFunc(l.replicas, func(a, b *replica) int { return cmp.Compare(a.synced, b.synced) }))
-	mustHave := mustHaveWitness(l.witnesses, laggard)
-	safe := max(l.durableBytes, l.replicas[laggard].synced, covered(l.witnesses, laggard, func(wit *witness) int64 {
+	laggard, onAll, mustHave := leftOut, int64(0), false
+	if len(l.replicas) == registry.Copies {
+		laggard = slices.Index(l.replicas, slices.MinFunc(l.replicas, func(a, b *replica) int { return cmp.Compare(a.synced, b.synced) }))
+		onAll, mustHave = l.replicas[laggard].synced, mustHaveWitness(l.witnesses, laggard)
+	}
+	safe := max(l.durableBytes, onAll, covered(l.witnesses, laggard, func(wit *witness) int64 {
 		if mustHave && wit.rank != namedNode {
 			return 0
 		}
@@ -225,7 +241,7 @@ func (w *Writer) witnessed(l *activeSegment) int64 {
 // askWitnesses calls those whose turn has come, and sets the alarm for the others.
 func (w *Writer) askWitnesses(l *activeSegment, laggard int, mustHave bool, now time.Time) {
 	wait := w.copyTimes.ThirdCopyWait() // The registry, which all logs share, is asked after twice that at the earliest.
-	if r := l.replicas[laggard]; !r.live() || r.late(now) {
+	if laggard == len(l.replicas) || !l.replicas[laggard].live() || l.replicas[laggard].late(now) {
 		wait = 0
 	}
 	var turns [lastResort + 1]time.Time
@@ -243,7 +259,7 @@ func (w *Writer) askWitnesses(l *activeSegment, laggard int, mustHave bool, now 
 	turns[lastResort] = turns[theRegistry].Add(hedge(theRegistry))
 	for _, wit := range l.witnesses {
 		switch turn := turns[wit.rank]; {
-		case !wit.askedAt.IsZero(), wit.noted >= l.awaited, wit.rank != namedNode && mustHave, wit.relay == l.replicas[laggard]:
+		case !wit.askedAt.IsZero(), wit.noted >= l.awaited, wit.rank != namedNode && mustHave, wit.relay != nil && wit.relay == l.replicas[laggard]:
 		case now.Before(turn):
 			w.wakeAt(turn, now)
 		case now.Before(wit.notBefore):

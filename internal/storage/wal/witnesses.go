@@ -54,6 +54,14 @@ func chooseWitnesses(view *files.View, holders []*files.Node, seed uint64) []*fi
 	return beside
 }
 
+// chooseWitnesses picks none beside a node that is left out, since its whole failure domain may be down.
+func (l *activeSegment) chooseWitnesses(view *files.View, seed uint64) []*files.Node {
+	if l.leftOut == nil {
+		return chooseWitnesses(view, l.nodes(), seed)
+	}
+	return slices.DeleteFunc(chooseWitnesses(view, append(l.nodes(), l.leftOut), seed), func(n *files.Node) bool { return n.Domain == l.leftOut.Domain })
+}
+
 // covered returns up to where some witnesses answer for the records that one holder lacks. A note must be found though the whole
 // domain of either other holder is away. So it takes one witness in another domain than theirs, or one in each.
 func covered(witnesses []*witness, laggard int, noted func(*witness) int64) int64 {
@@ -89,7 +97,7 @@ func mustHaveWitness(witnesses []*witness, laggard int) bool {
 // wantsOtherWitnesses reports whether a segment names a node that is unfit, for which a seal might
 // wait in vain, or fewer than it could.
 func (l *activeSegment) wantsOtherWitnesses(view *files.View) bool {
-	if len(l.replicas) < registry.Copies || l.namesFit.Load() == view {
+	if l.namesFit.Load() == view {
 		return false
 	}
 	fit, named := fitWitnesses(view), 0
@@ -102,7 +110,7 @@ func (l *activeSegment) wantsOtherWitnesses(view *files.View) bool {
 		}
 		named++
 	}
-	if len(chooseWitnesses(view, l.nodes(), 0)) > named {
+	if len(l.chooseWitnesses(view, 0)) > named {
 		return true
 	}
 	l.namesFit.Store(view)
