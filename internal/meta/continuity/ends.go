@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// sealTimeout is how long after a start of the masters a log that is not sealed keeps its clients waiting.
-	// The lease of its server has run out long before.
+	// sealTimeout is how long after a start of the masters the log of a server that seems alive keeps its clients waiting.
+	// In a copy, its lease has run out long before.
 	sealTimeout = 20 * time.Second
 	// readEndsEvery is how often at most a node reads all the ends.
 	readEndsEvery = 500 * time.Millisecond
@@ -32,7 +32,8 @@ type logEnds struct {
 	entered time.Time // When the node entered the timeline.
 	read    time.Time
 	ends    map[ids.Incarnation]ids.Position
-	open    map[ids.Incarnation]bool // Those that may yet get an end.
+	open    map[ids.Incarnation]bool // Those that may yet get an end,
+	dead    map[ids.Incarnation]bool // and whether their servers are dead.
 }
 
 // endsCache spares etcd. After a restart every client asks about every server that it has used, again and again until their logs are sealed.
@@ -43,8 +44,9 @@ type endsCache struct {
 
 func mayGetEnd(fate registry.Fate) bool { return fate == registry.Alive || fate == registry.Dead }
 
-// checkWrites says in a reply whether the logs reach some marks. A log whose end is no longer known counts as doing so.
-func (g *guard) checkWrites(ctx context.Context, marks []wire.LogMark, entered time.Time, reply *wire.HistoryReply) error {
+// checkWrites says in a reply whether the logs reach some marks. A log whose end is no longer known counts as doing so,
+// unless its writer is above the last ID that the records are sure to have known. An image lacks the servers that joined after it was made.
+func (g *guard) checkWrites(ctx context.Context, marks []wire.LogMark, entered time.Time, lastKnown uint64, reply *wire.HistoryReply) error {
 	marks = marks[:min(len(marks), wire.MaxLogMarks)]
 	if len(marks) == 0 {
 		return nil
@@ -55,10 +57,11 @@ func (g *guard) checkWrites(ctx context.Context, marks []wire.LogMark, entered t
 		return err
 	}
 	for _, mark := range marks {
-		if end, ended := known.ends[mark.Writer]; ended && end < mark.Position {
+		end, ended := known.ends[mark.Writer]
+		if ended && end < mark.Position || !ended && !known.open[mark.Writer] && uint64(mark.Writer) > lastKnown {
 			reply.LacksWrites = true
 		}
-		if known.open[mark.Writer] && patient {
+		if known.open[mark.Writer] && (patient || known.dead[mark.Writer]) {
 			reply.Undecided = true
 		}
 	}
@@ -102,6 +105,7 @@ func (g *guard) readEnds(ctx context.Context, entered time.Time) (*logEnds, erro
 	result := g.ends.reading.DoChan(entered.String(), func() (any, error) {
 		ctx := context.WithoutCancel(ctx)
 		known := &logEnds{entered: entered, read: time.Now(), ends: map[ids.Incarnation]ids.Position{}, open: map[ids.Incarnation]bool{}}
+		known.dead = map[ids.Incarnation]bool{}
 		incarnations, err := g.records.Incarnations(ctx) // First, since the end is recorded before the fate is Sealed.
 		if err != nil {
 			return nil, err
@@ -111,7 +115,7 @@ func (g *guard) readEnds(ctx context.Context, entered time.Time) (*logEnds, erro
 			return nil, err
 		}
 		for _, in := range incarnations {
-			known.open[in.ID] = mayGetEnd(in.Fate)
+			known.open[in.ID], known.dead[in.ID] = mayGetEnd(in.Fate), in.Fate == registry.Dead
 		}
 		for _, end := range ends {
 			known.ends[end.Writer] = end.Position

@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -60,7 +61,7 @@ func (c *restarted) seal(marks ...wire.LogMark) {
 func (c *restarted) expect(want wire.HistoryReply) {
 	c.t.Helper()
 	var reply wire.HistoryReply
-	check(c.guard.checkWrites(c.t.Context(), c.marks, c.entered, &reply))
+	check(c.guard.checkWrites(c.t.Context(), c.marks, c.entered, 1<<30, &reply))
 	if reply != want {
 		c.t.Fatalf("the reply is %+v, and should be %+v", reply, want)
 	}
@@ -104,6 +105,12 @@ func TestALogThatStaysOpenHidesNoShortOne(t *testing.T) {
 		c := newRestarted(t)
 		c.expect(wire.HistoryReply{Undecided: true})
 		time.Sleep(sealTimeout)
+		c.expect(wire.HistoryReply{Undecided: true}) // B252: a dead server's log may yet turn out short.
+		for _, mark := range c.marks {
+			alive := registry.Incarnation{ID: mark.Writer, Fate: registry.Alive}
+			must(c.store.Txn(t.Context(), nil, keyspace.Put(keyspace.Numbered(keyspace.IncarnationsPrefix, mark.Writer), alive)))
+		}
+		time.Sleep(readEndsEvery)
 		c.expect(wire.HistoryReply{})
 		c.seal(wire.LogMark{Writer: 1, Position: 6})
 		time.Sleep(readEndsEvery)
@@ -151,4 +158,24 @@ func TestALargeClusterKeepsTheEndsOfAllItsLogs(t *testing.T) {
 			t.Errorf("%d are left", left)
 		}
 	})
+}
+
+// B252. The client has read position 7 in a timeline whose last publication of the time, in these records, has revision 50.
+func TestBugANodeOfAnImageVouchesForWritesThatItLacks(t *testing.T) {
+	for name, c := range map[string]struct {
+		joined kv.Revision
+		writer ids.Incarnation
+		lacks  bool
+	}{"a node that ran on": {40, 10, false}, "a node of the image": {55, 10, true}, "a writer that joined after the image": {55, 60, true}} {
+		store := memkv.New()
+		must(store.Txn(t.Context(), nil, keyspace.Put(keyspace.EndKey(10), wire.LogMark{Writer: 10, Position: 6})))
+		g := &guard{follower: NewFollower(store, FollowerConfig{}), records: recordsIn(store)}
+		history := timeline.History{Current: 2, State: timeline.Confirmed, Past: []timeline.Ended{{ID: 1, Last: 90, Tick: 50}}}
+		g.follower.last.Store(&followerState{began: time.Now().Add(time.Hour), cluster: "C", followed: registry.Identity{History: history}})
+		g.follower.entries.Store(timeline.ID(1), c.joined)
+		request := &wire.HistoryRequest{Seen: wire.Seen{Cluster: "C", Timeline: 1, Revision: 52}, Writes: []wire.LogMark{{Writer: c.writer, Position: 7}}}
+		if reply := must(g.CheckHistory(t.Context(), request)); reply.LacksWrites != c.lacks {
+			t.Errorf("%s: %+v", name, reply)
+		}
+	}
 }

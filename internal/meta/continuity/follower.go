@@ -133,7 +133,7 @@ type Follower struct {
 	checked notify.Broadcast // Raised after each check, and when told or written changes.
 	begun   atomic.Int64     // Counts the checks.
 	last    atomic.Pointer[followerState]
-	entries sync.Map // Has each timeline.ID that the node has followed in this run.
+	entries sync.Map // From each timeline.ID that the node has followed in this run to the kv.Revision at which it began to.
 
 	told    atomic.Pointer[timeline.Position] // Nil, or the latest that Registry.Remember was given.
 	written atomic.Pointer[timeline.Position] // Nil, or the latest that has been written to the node's disk.
@@ -373,7 +373,7 @@ func (f *Follower) follow(ctx context.Context, s followerState, masters registry
 	f.required.enter(masters.Current, masters.Revision)
 	if entering {
 		s.entered = time.Now()
-		f.entries.Store(masters.Current, true)
+		f.entries.Store(masters.Current, masters.Revision)
 		f.Entered(masters.Current)
 	}
 	if s.copied && (s.proposal == masters.Current || f.vouched.Load() || time.Since(s.steady) >= copyDoubt && f.raw.everyDomainRuns(ctx)) {

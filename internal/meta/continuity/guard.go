@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -66,11 +67,17 @@ func (g *guard) CheckHistory(ctx context.Context, caller *wire.HistoryRequest) (
 	}
 	id := timeline.ID(caller.Timeline)
 	reply := &wire.HistoryReply{Seen: s.forClients(), Continues: s.followed.Continues(id, caller.Revision), Forgotten: !s.followed.Includes(id)}
-	// A process that ran in the caller's timeline is not of a copy.
-	if _, survived := f.entries.Load(id); !survived && s.followed.EndedInThisGeneration(id) {
-		if err := g.checkWrites(ctx, caller.Writes, s.entered, reply); err != nil {
-			return nil, errs.New(errs.NotServing, "%s cannot read where the logs end: %w", f.Name, err)
-		}
+	ended, ok := s.followed.EndInThisGeneration(id)
+	if !ok {
+		return reply, nil
+	}
+	// A process is not of a copy if a master of the caller's timeline has published the time since it joined. To have
+	// followed that timeline is not enough: with an outside etcd, a copy's nodes do so until its first master starts.
+	if joined, ran := f.entries.Load(id); ran && int64(joined.(kv.Revision)) < ended.Tick {
+		return reply, nil
+	}
+	if err := g.checkWrites(ctx, caller.Writes, s.entered, registry.IDAt(ended.Generation, kv.Revision(ended.Tick)), reply); err != nil {
+		return nil, errs.New(errs.NotServing, "%s cannot read where the logs end: %w", f.Name, err)
 	}
 	return reply, nil
 }
@@ -131,6 +138,7 @@ func (g *guard) CheckMasters(ctx context.Context) error {
 }
 
 func (g *guard) SaveRecords(ctx context.Context, node string, log *slog.Logger, save func([]byte) error) {
+	g.follower.saver.Verify = g.CheckMasters
 	g.follower.saver.Run(ctx, g.records.kv, g.generation, node, log, save)
 }
 

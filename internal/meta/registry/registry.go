@@ -68,8 +68,11 @@ func (r *Registry) nextID(ctx context.Context) (uint64, error) {
 	return r.idAt(revision), err
 }
 
-func (r *Registry) idAt(revision kv.Revision) uint64 {
-	return r.generation<<generationShift + uint64(revision)
+func (r *Registry) idAt(revision kv.Revision) uint64 { return IDAt(r.generation, revision) }
+
+// IDAt returns the ID that a revision issues, if it issues one.
+func IDAt(generation uint64, revision kv.Revision) uint64 {
+	return generation<<generationShift + uint64(revision)
 }
 
 func put(key string, v any) kv.Op { return keyspace.Put(key, v) }

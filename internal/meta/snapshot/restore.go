@@ -31,6 +31,8 @@ const (
 type attempt struct {
 	Generation  uint64
 	FolderAlone bool `json:",omitzero"` // It had no saved copy, or one that came from such an attempt.
+	// Covers has the nodes that offered nothing which it lacks. They may save the last revisions from memory afterwards, but none that was acknowledged.
+	Covers []string `json:",omitempty"`
 }
 
 // attempt reports whether the records come from a recovery that no person has confirmed.
@@ -125,6 +127,23 @@ func (s savedRecords) continues(folder timeline.Ended) bool {
 	return slices.ContainsFunc(same, func(e timeline.Ended) bool { return folder.Last <= e.Last })
 }
 
+// covers reports whether the records have all that another copy has.
+func (s savedRecords) covers(other savedRecords) bool {
+	list := other.timelines()
+	return len(list) == 0 || s.continues(list[len(list)-1])
+}
+
+// coveredNodes returns the nodes that have offered copies, and only such as the records cover.
+func (s savedRecords) coveredNodes(copies []savedRecords) (nodes []string) {
+	for _, c := range copies {
+		hasMore := func(other savedRecords) bool { return other.Node == c.Node && !s.covers(other) }
+		if !slices.Contains(nodes, c.Node) && !slices.ContainsFunc(copies, hasMore) {
+			nodes = append(nodes, c.Node)
+		}
+	}
+	return nodes
+}
+
 // support counts the failure domains that were last in the records' timeline.
 func (s savedRecords) support(voters []timeline.Voter, votes []timeline.Vote) int {
 	list := s.timelines()
@@ -152,9 +171,8 @@ func (s savedRecords) overlooked(copies []savedRecords) bool {
 	nodes := map[string]bool{}
 	for _, other := range copies {
 		_, alsoUnconfirmed := other.attempt()
-		list := other.timelines()
 		inTime := from.Generation <= other.At.Generation && other.At.Generation < s.At.Generation
-		if !alsoUnconfirmed && inTime && len(list) > 0 && !s.continues(list[len(list)-1]) {
+		if !alsoUnconfirmed && inTime && !s.covers(other) && !slices.Contains(from.Covers, other.Node) {
 			nodes[other.Node] = true
 		}
 	}
@@ -237,7 +255,7 @@ func Restore(ctx context.Context, store kv.Store, on registry.Identity, voters [
 	from := attempt{Generation: on.Generation, FolderAlone: true}
 	if found {
 		earlier, _ := chosen.attempt()
-		from = attempt{Generation: chosen.At.Generation, FolderAlone: earlier.FolderAlone}
+		from = attempt{Generation: chosen.At.Generation, FolderAlone: earlier.FolderAlone, Covers: chosen.coveredNodes(copies)}
 		list := chosen.timelines()
 		want = maps.Clone(chosen.Values)
 		if value, saved := want[keyspace.ClusterKey]; saved {

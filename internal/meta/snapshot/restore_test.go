@@ -226,6 +226,42 @@ func TestBugARecoveryTakesAFormerSaversCopy(t *testing.T) {
 	}
 }
 
+// B334: after they had offered revision 40, two nodes saved revision 57 from memory.
+func TestBugASecondRecoveryUndoesTheFirst(t *testing.T) {
+	ctx, store := t.Context(), memkv.New()
+	on := proposeALoss(ctx, registry.New(store))
+	var copies []savedRecords
+	var votes []timeline.Vote
+	for _, node := range []string{"a", "b"} {
+		saved := savedRecords{Format: savedFormat, Node: node, At: point{0, 40}, Values: savedValues(first(store.List(ctx, keyspace.ClusterKey)))}
+		saved.History = timeline.History{Current: on.Past[0].ID, State: timeline.Confirmed}
+		check(Offer(ctx, store, on, node, 0, saved.encode()))
+		saved.At.Revision = 57
+		copies, votes = append(copies, saved), append(votes, timeline.Vote{Node: node, Offers: true})
+	}
+	must(store.Txn(ctx, nil, must(Restore(ctx, store, on, nil, votes))...))
+	later := savedRecords{Node: "a", At: point{1, 30}, Values: savedValues(first(store.List(ctx, keyspace.Root)))}
+	later.History = timeline.History{Current: on.Current, State: timeline.Confirmed}
+	if chosen, _ := chooseCopy(timeline.Ended{}, append(copies, later), nil, nil); chosen.At != later.At {
+		t.Errorf("the second recovery goes on from %+v", chosen.At)
+	}
+}
+
+// B333: the node has seen more than these records hold.
+func TestBugRecordsThatHaveGoneBackAreSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		store := memkv.New()
+		must(store.Txn(ctx, nil, keyspace.Put(keyspace.Numbered(keyspace.VolumesPrefix, SavingVolume), registry.Volume{Stores: [registry.Copies]string{"a", "b", "c"}})))
+		saver := &Saver{Verify: func(context.Context) error { return errs.New(errs.Busy, "the records have gone back") }}
+		saver.Run(ctx, store, 0, "a", slog.Default(), func([]byte) error {
+			t.Error("the node has saved them over its copy")
+			return nil
+		})
+	})
+}
+
 // proposeALoss founds a cluster with one table, and begins its recovery.
 func proposeALoss(ctx context.Context, r *registry.Registry) registry.Identity {
 	check(r.Found(ctx, "CLUSTER"))

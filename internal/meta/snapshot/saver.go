@@ -19,6 +19,9 @@ import (
 
 // Saver keeps a storage node's snapshot up to date. Its zero value is ready for Run.
 type Saver struct {
+	// Verify, if not nil, fails unless the masters' records hold, after the call has begun, all that the node has seen.
+	Verify func(context.Context) error
+
 	started atomic.Bool
 	active  atomic.Pointer[recordsCopy] // Nil unless the node keeps a snapshot just now.
 	awaits  atomic.Int64                // Counts the calls of Await that are under way.
@@ -67,7 +70,7 @@ func (sv *Saver) Run(ctx context.Context, store kv.Store, generation uint64, nod
 		sv.changed.Raise()
 		saving, stop := context.WithCancel(ctx)
 		var running sync.WaitGroup
-		running.Go(func() { s.follow(saving, store) })
+		running.Go(func() { s.follow(saving, store, sv.Verify) })
 		running.Go(func() { s.saveChanges(saving, log, save) })
 		awaitNeed(false)
 		sv.active.Store(nil)
@@ -90,9 +93,12 @@ type recordsCopy struct {
 	unsaved bool
 }
 
-func (s *recordsCopy) follow(ctx context.Context, store kv.Store) {
+func (s *recordsCopy) follow(ctx context.Context, store kv.Store, verify func(context.Context) error) {
 	for retry := new(backoff.Backoff); retry.Wait(ctx) == nil; {
 		entries, revision, err := store.List(ctx, keyspace.Root)
+		if err == nil && verify != nil { // What ended the last watch may have been a restore of etcd.
+			err = verify(ctx)
+		}
 		if err != nil { // The node's Follower says why the masters do not answer.
 			continue
 		}

@@ -253,10 +253,10 @@ func (h History) CopiedSince(id ID) bool {
 	return i >= 0 && h.Past[i].Generation == h.Generation && slices.ContainsFunc(h.Past[i:], func(e Ended) bool { return e.Copied })
 }
 
-// EndedInThisGeneration reports whether a timeline is a past one, with no recovery since.
-func (h History) EndedInThisGeneration(id ID) bool {
+// EndInThisGeneration returns the end of a timeline, if it is a past one with no recovery since.
+func (h History) EndInThisGeneration(id ID) (_ Ended, ok bool) {
 	ended, ok := h.find(id)
-	return ok && ended.Generation == h.Generation
+	return ended, ok && ended.Generation == h.Generation
 }
 
 // Began returns the last revision before the current timeline, or zero if that is the first.
