@@ -732,3 +732,9 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2354](2354-b354-a-drop-landed-after-its-call.md) B354: a drop of rows landed after its call had returned
 - [2331](2331-b331-a-roll-gave-up-on-its-witnesses.md) B331: a roll gave up on witnesses that were running
 - [2330](2330-b330-a-log-of-two-copies-had-no-witness.md) B330: a log of two copies had no witness
+- [2252](2252-b252-client-followed-an-older-image.md) B252: A running client followed an older image of the cluster
+- [2259](2259-b259-silent-connections-ended-a-master.md) B259: Silent connections ended a master
+- [2260](2260-b260-revoked-token-went-on-reading.md) B260: A revoked token went on reading
+- [2261](2261-b261-empty-token-file.md) B261: An empty token file acted as the admin
+- [2333](2333-b333-restored-etcd-overwrote-the-copies.md) B333: A restored outside etcd overwrote the saved records
+- [2334](2334-b334-second-recovery-undid-the-first.md) B334: A second recovery undid the first

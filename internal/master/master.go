@@ -88,9 +88,10 @@ type Config struct {
 	Serve    func(ctx context.Context, calls *rpc.Server)
 	Registry *registry.Registry
 	Pool     *rpc.Pool
-	Clock    clock.Machine // May be nil.
-	Members  kv.Members    // Those of the etcd that the masters embed. Nil with an outside one.
-	Notes    disk.FS       // Where it keeps notes for logs: see package witness. May be nil.
+	Clock    clock.Machine   // May be nil.
+	Keyring  control.Keyring // Nil if the master checks no tokens.
+	Members  kv.Members      // Those of the etcd that the masters embed. Nil with an outside one.
+	Notes    disk.FS         // Where it keeps notes for logs: see package witness. May be nil.
 
 	LeaseTTL     time.Duration
 	CollectEvery time.Duration // The least time between two rounds of collection.
@@ -161,6 +162,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	m.handleCalls(&calls)
 	control.HandleReach(&calls, m.Pool)
+	control.HandleRevoke(&calls, c.Keyring)
 	handIn := m.bearWitness(ctx, &calls)
 	m.export(&calls)
 	var running sync.WaitGroup

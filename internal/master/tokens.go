@@ -2,20 +2,31 @@ package master
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/master/lead"
+	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/wal"
 )
 
 // maxGrants keeps a token's record small, and checking it quick.
 const maxGrants = 64
+
+// tellTimeout is how long a node may take to hear of a revocation, before the leader looks whether it still serves.
+const tellTimeout = 2 * time.Second
 
 func (l *leader) createToken(ctx context.Context, token *access.Token) (*wire.Secret, error) {
 	if schema.CheckTableName(token.Name) != nil {
@@ -51,12 +62,73 @@ func (l *leader) listTokens(ctx context.Context, _ *rpc.None) (*[]access.Token, 
 	return &tokens, err
 }
 
+// revokeToken returns once no server or master that serves takes the token.
 func (l *leader) revokeToken(ctx context.Context, request *wire.TokenName) (*rpc.None, error) {
-	err := l.AsLeader.RevokeToken(ctx, request.Name)
-	if err == nil {
-		l.Log.Info("revoked a token", "event", "admin", "why", askedBy(ctx), "token", request.Name)
+	hash, err := l.AsLeader.RevokeToken(ctx, request.Name)
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	l.Log.Info("revoked a token", "event", "admin", "why", askedBy(ctx), "token", request.Name)
+	if l.master.Keyring == nil {
+		return nil, nil
+	}
+	if caller := access.CallerOf(ctx).Token; caller != nil && caller.Name == request.Name { // To refuse it here would end this very call.
+		context.AfterFunc(ctx, func() { l.master.Keyring.Revoke(hash) })
+	} else {
+		l.master.Keyring.Revoke(hash)
+	}
+	spread := make(chan error, 1)
+	go func() { spread <- l.spreadRevocation(l.Ctx, hash) }() // It goes on if the caller gives up, since a second call finds no token.
+	select {
+	case err = <-spread:
+	case <-ctx.Done():
+		err = errs.New(errs.Busy, "the token is revoked, but a node has yet to hear of that, or to be fenced")
+	}
+	return nil, lead.Halfway(err)
+}
+
+// spreadRevocation returns once each server has heard of it or is fenced, and each other master has heard or has lost its lease.
+// A server that joins later reads the tokens first. A node from before registry.Safeguards cannot be told, and goes by etcd alone.
+func (l *leader) spreadRevocation(ctx context.Context, hash access.Hash) error {
+	var heard sync.Map // By incarnation, or by a master's name.
+	tell := func(node any, call func(context.Context) (*rpc.None, error)) error {
+		if _, ok := heard.Load(node); ok {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, tellTimeout)
+		defer cancel()
+		if _, err := call(ctx); err != nil && !errs.Is(err, errs.Unimplemented) {
+			return err
+		}
+		heard.Store(node, nil)
+		return nil
+	}
+	return backoff.Until(ctx, func() error {
+		servers, err := l.Registry.Incarnations(ctx)
+		if err != nil {
+			return err
+		}
+		masters, err := l.Registry.Masters(ctx)
+		if err != nil {
+			return err
+		}
+		untold := parallel.Map(len(servers), servers, func(in registry.Incarnation) error {
+			if in.Fate == registry.Sealed || wal.OnlyInDoubt(l.serverMgr.InDoubt(in.ID)) {
+				return nil
+			}
+			return tell(in.ID, func(ctx context.Context) (*rpc.None, error) {
+				return servermgr.Ask(ctx, l.serverMgr, in.ID, control.Revoke, hash)
+			})
+		})
+		for _, m := range masters {
+			if m.Name != l.master.Name {
+				untold = append(untold, tell(m.Name, func(ctx context.Context) (*rpc.None, error) {
+					return control.Revoke.Call(ctx, l.Pool, m.Addr, &control.For[access.Hash]{Request: hash})
+				}))
+			}
+		}
+		return errors.Join(untold...)
+	})
 }
 
 func askedBy(ctx context.Context) string {

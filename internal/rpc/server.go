@@ -143,7 +143,7 @@ func newPort(s *Server) *port {
 	return &port{
 		Server:         s,
 		process:        processID(rand.Uint64() | 1),
-		connections:    budget.New("connections", maxConnections),
+		connections:    budget.Connections(maxConnections),
 		clientRequests: budget.New("large requests", maxRequestBytes),
 		nodeRequests:   budget.New("large requests", maxRequestBytes),
 		elements:       budget.New("large requests", maxElements),

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/notify"
@@ -85,6 +86,11 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	joined, err := s.Registry.Join(ctx, lease, s.Name, s.Addr)
 	if err != nil {
 		return fmt.Errorf("registering: %w", err)
+	}
+	if s.Keyring != nil { // A revocation waits only for the servers that have joined.
+		if err := backoff.Until(ctx, func() error { return s.Keyring.CatchUp(ctx) }); err != nil {
+			return fmt.Errorf("reading the tokens: %w", err)
+		}
 	}
 	running.Go(func() { s.declareStalls(ctx, joined) })
 	closed := newClosedTables(s.Registry)

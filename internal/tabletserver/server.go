@@ -18,6 +18,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/workclass"
+	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/cluster/discovery"
 	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/lsm/sstable"
@@ -58,7 +59,8 @@ type Config struct {
 	Listener net.Listener
 	Registry *registry.Registry
 	Pool     *rpc.Pool
-	Clock    clock.Machine // May be nil.
+	Clock    clock.Machine   // May be nil.
+	Keyring  control.Keyring // Nil if the server checks no tokens.
 	// Scheduler paces bulk work. It may be nil.
 	Scheduler *workclass.Scheduler
 	Pressure  func() string // As in slowlog.Log.
@@ -161,6 +163,7 @@ func Run(ctx context.Context, c Config) error {
 	s.handleRelaying(life, &calls)
 	s.handleCatalog(&calls)
 	s.handleControl(&calls)
+	control.HandleRevoke(&calls, c.Keyring)
 	s.export(&calls)
 	running.Go(func() { calls.Serve(life, c.Listener) })
 

@@ -161,3 +161,26 @@ func soundTokenAtCutOffMaster(t *testing.T, also func(*rig)) {
 		t.Error("a token that was revoked after the cut is shown the profiles")
 	}
 }
+
+// B260. The server keeps its lease for a minute after it has lost etcd.
+func TestBugARevokedTokenWorksAtAServerThatMissesEtcd(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	leaked, first := r.token("leaked", api.Grants{Read: []string{rigTable}}), r.node("master-1")
+	linked, cut := context.WithCancel(r.ctx)
+	defer cut()
+	addr := testkit.Addr(t)
+	tern(t, "server", "--name", "cut-off", "--listen", addr, "--http", testkit.Addr(t), "--bigtable", testkit.Addr(t), "--lease", "1m",
+		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
+	pool := r.poolOf(leaked)
+	call := func() error {
+		_, err := late.Ask.Call(r.ctx, pool, addr, &rpc.None{})
+		return err
+	}
+	eventually(t, "the server has joined, and takes the token", func() bool { return len(r.status().Servers) == 2 && call() == nil })
+
+	cut()
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	if err := call(); !errs.Is(err, errs.Unauthenticated) {
+		t.Errorf("after the revocation has returned, a call with the token gives %v", err)
+	}
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"os"
 	"strings"
@@ -16,9 +17,13 @@ import (
 const tokenVariable = "TERN_TOKEN"
 
 // credentialFlags say who a client command is.
-type credentialFlags struct{ ca, certs, tokenFile string }
+type credentialFlags struct {
+	ca, certs, tokenFile string
+	flags                *pflag.FlagSet
+}
 
 func (f *credentialFlags) add(flags *pflag.FlagSet) {
+	f.flags = flags
 	flags.StringVar(&f.ca, "ca", "", "use TLS, and trust the authority in this "+certs.AuthorityFile+" `FILE`")
 	flags.StringVar(&f.tokenFile, "token-file", "", "present the token in this `FILE` (default: the one in $"+tokenVariable+")")
 	flags.StringVar(&f.certs, "certs", "", "use TLS as a node does, with every right, by this machine's `FOLDER` from 'tern certs'")
@@ -37,10 +42,19 @@ func (f *credentialFlags) load(c tern.Credentials) (_ tern.Credentials, err erro
 			return c, err
 		}
 	}
-	token := []byte(os.Getenv(tokenVariable))
-	if f.tokenFile != "" {
-		token, err = os.ReadFile(f.tokenFile)
+	token, given := os.LookupEnv(tokenVariable)
+	source := "$" + tokenVariable
+	if f.flags.Changed("token-file") || f.tokenFile != "" {
+		text, err := os.ReadFile(f.tokenFile)
+		if err != nil {
+			return c, fmt.Errorf("--token-file: %w", err)
+		}
+		token, given, source = string(text), true, f.tokenFile
 	}
-	c.Token = cmp.Or(strings.TrimSpace(string(token)), c.Token)
-	return c, err
+	// With no token, the command would have the rights of cluster.json's admin, or of a node.
+	if token = strings.TrimSpace(token); given && token == "" && (f.tokenFile != "" || f.certs != "" || c.Token != "") {
+		return c, fmt.Errorf("%s holds no token: put one there, or do without it", source)
+	}
+	c.Token = cmp.Or(token, c.Token)
+	return c, nil
 }

@@ -17,8 +17,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
+	"golang.org/x/net/netutil"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/gateway/bridge"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
@@ -170,6 +172,8 @@ func serveMetrics(addr string, registry *prometheus.Registry) (stop func(), _ er
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	server := &http.Server{Handler: mux, ReadTimeout: time.Minute, WriteTimeout: time.Minute}
+	const maxScrapers = 512 // Half may be silent, so that those keep nobody out.
+	listener = budget.LimitSilent(netutil.LimitListener(listener, int(budget.MaxConnections(maxScrapers))), maxScrapers/2)
 	go func() { _ = server.Serve(listener) }()
 	return func() { _ = server.Close() }, nil
 }

@@ -228,7 +228,7 @@ func (m *masterNode) serve(ctx context.Context, reg *registry.Registry, members 
 		}
 	}
 	return master.Run(ctx, master.Config{
-		Name: m.Name, Addr: m.addr, Registry: reg, Pool: m.pool, Members: members, Notes: notes,
+		Name: m.Name, Addr: m.addr, Registry: reg, Pool: m.pool, Members: members, Notes: notes, Keyring: m.tokens(),
 		LeaseTTL: c.LeaseTTL, CollectEvery: c.CollectEvery, LostAfter: c.LostAfter, Log: m.Log, Ready: m.ready,
 		Metrics: m.metrics, Bucket: c.Bucket, Place: place, Clock: machineClock(),
 		Serve: func(ctx context.Context, calls *rpc.Server) {

@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/access"
@@ -72,6 +73,14 @@ func (n *node) followTokens(reg *registry.Registry) {
 	if !n.onlyForNodes {
 		n.background(func(ctx context.Context) { n.keyring.FollowTables(ctx, reg) })
 	}
+}
+
+// tokens returns nil for a node that checks none.
+func (n *node) tokens() control.Keyring {
+	if n.certs == nil {
+		return nil
+	}
+	return &n.keyring
 }
 
 // judgingHost is an admission.Judge.

@@ -60,7 +60,7 @@ func RunServer(ctx context.Context, c ServerConfig) error {
 		})
 		ready := func() { n.readyUnless(gatewayLease.Unleased) }
 		return tabletserver.Run(ctx, tabletserver.Config{
-			Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool,
+			Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool, Keyring: n.tokens(),
 			LeaseTTL: c.LeaseTTL, MemtableBytes: c.BufferBytes, CacheBytes: c.CacheBytes, LogBytes: c.LogBytes,
 			MemoryLimit: limit, Metrics: n.metrics, Log: n.Log, Ready: ready, Clock: machineClock(),
 			GatewayLease: gatewayLease, Scheduler: workclass.NewScheduler(tuning.Cores()), Pressure: tuning.Pressure, HandedOver: stopGateway,

@@ -34,8 +34,8 @@ func (r *Registry) TokensChanged(ctx context.Context) (kv.Revision, error) {
 
 // AddToken records a token whose name no other has.
 func (t *Term) AddToken(ctx context.Context, token Token) error {
-	return t.changeTokens(ctx, put(keyspace.TokensPrefix+token.Name, token), token.Name, func(found bool, count int) error {
-		if found {
+	return t.changeTokens(ctx, put(keyspace.TokensPrefix+token.Name, token), token.Name, func(found *Token, count int) error {
+		if found != nil {
 			return errs.New(errs.Exists, "there is a token %q already: choose another name, or revoke that one", token.Name)
 		} else if count >= MaxTokens {
 			return errs.New(errs.Precondition, "the cluster has %d tokens, the most that it can: revoke some", count)
@@ -44,19 +44,21 @@ func (t *Term) AddToken(ctx context.Context, token Token) error {
 	})
 }
 
-// RevokeToken forgets a token.
-func (t *Term) RevokeToken(ctx context.Context, name string) error {
-	return t.changeTokens(ctx, kv.Op{Key: keyspace.TokensPrefix + name}, name, func(found bool, _ int) error {
-		if !found {
+// RevokeToken forgets a token, and returns its hash.
+func (t *Term) RevokeToken(ctx context.Context, name string) (hash access.Hash, _ error) {
+	err := t.changeTokens(ctx, kv.Op{Key: keyspace.TokensPrefix + name}, name, func(found *Token, _ int) error {
+		if found == nil {
 			return errs.New(errs.NotFound, "there is no token %.128q: see 'tern token list'", name)
 		}
+		hash = found.Hash
 		return nil
 	})
+	return hash, err
 }
 
-// changeTokens makes a change if check, which is told whether there is a token of
-// that name and how many there are in all, has nothing against it.
-func (t *Term) changeTokens(ctx context.Context, op kv.Op, name string, check func(found bool, count int) error) error {
+// changeTokens makes a change if check, which is given the token of that
+// name or nil, and how many there are in all, has nothing against it.
+func (t *Term) changeTokens(ctx context.Context, op kv.Op, name string, check func(found *Token, count int) error) error {
 	changed, err := t.TokensChanged(ctx)
 	var all []Token
 	if err == nil {
@@ -65,7 +67,11 @@ func (t *Term) changeTokens(ctx context.Context, op kv.Op, name string, check fu
 	if err != nil {
 		return errs.New(errs.Busy, "cannot read the tokens: %w", err)
 	}
-	if err := check(slices.ContainsFunc(all, func(t Token) bool { return t.Name == name }), len(all)); err != nil {
+	var found *Token
+	if i := slices.IndexFunc(all, func(t Token) bool { return t.Name == name }); i >= 0 {
+		found = &all[i]
+	}
+	if err := check(found, len(all)); err != nil {
 		return err
 	}
 	err = t.commit(ctx, []kv.Unchanged{{Key: keyspace.TokensChangedKey, Revision: changed}}, op, put(keyspace.TokensChangedKey, struct{}{}))

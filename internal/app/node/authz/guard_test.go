@@ -80,7 +80,8 @@ func TestATokenWorksAtOnceAndUntilTwoSecondsAfterItIsRevoked(t *testing.T) {
 			time.Sleep(pause)
 			call := s.admit("a")
 			s.must(call())
-			s.must(s.term.RevokeToken(s.Context(), "a"))
+			_, revoking := s.term.RevokeToken(s.Context(), "a")
+			s.must(revoking)
 			time.Sleep(2 * time.Second)
 			if err := call(); !errs.Is(err, errs.Unauthenticated) {
 				s.Fatalf("got %v", err)

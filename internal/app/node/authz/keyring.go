@@ -2,12 +2,13 @@
 //
 // It judges from memory. Every node holds the hashes of all tokens and asks etcd
 // once a second whether they have changed, so a good token is never kept waiting,
-// even while no master runs, and a revoked one soon stops working.
+// even while no master runs, and the leading master also tells them of each revocation.
 package authz
 
 import (
 	"context"
 	"crypto/tls"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,7 @@ type Keyring struct {
 	tokens      atomic.Pointer[tokens]
 	names       atomic.Pointer[map[ids.Table]string]
 	checked     atomic.Pointer[time.Time] // When the last question that etcd answered was asked.
+	revoked     sync.Map                  // Has each access.Hash that Revoke was given.
 	refreshing  singleflight.Group
 	doubts      atomic.Int32
 	whyStarting atomic.Pointer[func() string]
@@ -135,7 +137,19 @@ func (k *Keyring) load(ctx context.Context) (err error) {
 	return nil
 }
 
+// Revoke implements control.Keyring.
+func (k *Keyring) Revoke(hash access.Hash) { k.revoked.Store(hash, nil) }
+
+// CatchUp implements control.Keyring.
+func (k *Keyring) CatchUp(ctx context.Context) error {
+	_ = k.refresh(ctx) // It may have begun before the call.
+	return k.refresh(ctx)
+}
+
 func (k *Keyring) find(hash access.Hash) *access.Token {
+	if _, revoked := k.revoked.Load(hash); revoked {
+		return nil
+	}
 	if all := k.tokens.Load(); all != nil {
 		return all.byHash[hash]
 	}

@@ -115,7 +115,7 @@ func (d *limitedListener) Accept() (net.Conn, error) {
 
 // Serve answers visitors until ctx ends.
 func (s *Site) Serve(ctx context.Context, l net.Listener) {
-	listener := &limitedListener{Listener: l, ctx: ctx, room: budget.New("connections", maxVisits), encrypted: s.Certs != nil}
+	listener := &limitedListener{Listener: l, ctx: ctx, room: budget.Connections(maxVisits), encrypted: s.Certs != nil}
 	if l = listener; s.Certs != nil {
 		listener.Listener = listener.handshakes.Limit(listener.Listener)
 		l = tls.NewListener(listener, s.Certs.Node())

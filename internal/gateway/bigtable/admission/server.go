@@ -105,7 +105,7 @@ func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls) *S
 		clientFor:   clientFor,
 		timed:       timed,
 		heap:        budget.ProcessHeap,
-		connections: budget.New("connections", maxConnections),
+		connections: budget.Connections(maxConnections),
 		strangers:   budget.New("callers without a token", 2*maxStrangers), // They may hold half.
 		calls:       budget.NewWithReserve("calls", maxCalls, maxCalls/readsShare),
 		reads:       budget.New("reads", maxReads),

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxStrangers is how many callers at one port may have yet to show a certificate. It
+	// maxStrangers is how many callers at one port may have yet to show a certificate, or without TLS to send a greeting. It
 	// is about a large cluster's nodes. One more makes the port close those who stall.
 	maxStrangers = 1024
 	// handshakeTimeout is how long a stranger may keep a connection even with room to spare.
@@ -27,7 +27,7 @@ func requireCertificates(l net.Listener, config *tls.Config) (h2, http1 net.List
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &mtlsPort{
 		config:  config,
-		pending: budget.New("connections", maxStrangers),
+		pending: budget.Connections(maxStrangers),
 		h2:      newConnQueue(ctx, l.Addr()),
 		http1:   newConnQueue(ctx, l.Addr()),
 	}

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/rpc/certs"
 )
 
@@ -72,7 +73,7 @@ func (c MemberConfig) listen(ctx context.Context) (*ports, error) {
 
 // serve answers peers from now on, and clients once the member has joined a quorum.
 func (p *ports) serve(e *embed.Etcd) {
-	client, peer := p.client, p.peer
+	client, peer := budget.LimitSilent(p.client, maxStrangers), budget.LimitSilent(p.peer, maxStrangers)
 	if p.certs != nil {
 		config := p.certs.Node()
 		config.NextProtos = []string{"h2"}
