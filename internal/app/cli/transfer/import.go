@@ -353,87 +353,92 @@ var (
 	errUnwritten   = errors.New("some lines that had been read were still not written")
 )
 
+// course is how far one run of an import has come through its chunks.
+type course struct {
+	*Import
+	writer              *writers
+	earlier, now, saved checkpoint
+	passed              bool  // What the earlier run did.
+	lines               int64 // Before the chunk in hand.
+	goodCells           int64
+	order               sequence
+	recent              versions
+	held                batch
+}
+
 // writeChunks writes nothing until it has passed what the earlier run did, and found it unchanged.
-func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writers, earlier checkpoint) error {
-	now, saved, passed := earlier, earlier, earlier.Bytes == 0
-	var lines int64 // Before the chunk in hand.
-	var order sequence
-	var goodCells int64
-	var held batch
-	release := func() error { return im.release(ctx, &held, &saved, writer) }
-	recent := versions{latest: map[uint64]version{}, resumable: earlier, stream: im.stampsAsItReads()}
+func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writers, earlier checkpoint) (err error) {
+	r := &course{Import: im, writer: writer, earlier: earlier, now: earlier, saved: earlier, passed: earlier.Bytes == 0}
+	r.recent = versions{latest: map[uint64]version{}, resumable: earlier, stream: im.stampsAsItReads()}
 	im.Cells.Store(earlier.Cells)
 	im.Expired.Store(earlier.Expired)
-	for tick := time.Tick(saveEvery); ; {
-		var err error
+	for tick := time.Tick(saveEvery); err == nil; {
 		select {
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-tick:
-			if err = cmp.Or(release(), writer.flush()); err == nil {
-				saved = recent.toSave(now, saved)
-				err = im.save(saved)
+			if err = cmp.Or(r.release(ctx), writer.flush()); err == nil {
+				r.saved = r.recent.toSave(r.now, r.saved)
+				err = im.save(r.saved)
 			}
 		case c, more := <-read.chunks:
-			if !more && passed {
-				return release()
+			if !more && r.passed {
+				return r.release(ctx)
 			} else if !more {
 				return errChanged
 			}
 			<-c.parsed
 			read.room.Release(c.room)
-			if c.err != nil || c.tooOld != nil {
-				if err := release(); err != nil {
-					return err
-				}
+			if err = r.take(ctx, c); err == nil && (len(read.chunks) == 0 || r.held.room >= chunkBytes) {
+				err = r.release(ctx)
 			}
-			if c.err != nil && passed {
-				return im.stopAt(c, writer, recent.toSaveAtEnd(now, saved))
-			}
-			if c.err != nil {
-				return c.err
-			}
-			if !passed && c.contradicts(earlier) {
-				return errChanged
-			}
-			if passed && c.tooOld != nil {
-				now.Stamps, now.Reserved = stampsBeyond(saved.Stamps, now.Bytes), saved.Reserved
-				return im.stopAt(&chunk{lines: lines, err: c.tooOld}, writer, now)
-			}
-			lines = c.lines
-			order.judge(&c.entries)
-			cells, expired := c.count()
-			goodCells += cells
-			if err := im.report(c, goodCells > 0); err != nil {
-				return err
-			}
-			recent.separateAll(&c.entries, now, !passed)
-			if !passed {
-				writer.add(&c.entries, false)
-				passed = c.bytes >= earlier.Bytes
-				continue
-			}
-			now.Expired = im.Expired.Add(expired)
-			now.Bytes, now.CRC, now.Cells, now.BadLines = c.bytes, c.crc, im.Cells.Add(cells), im.BadLines.Load()
-			if im.hold(&held, c, &saved, recent.highest); len(read.chunks) == 0 || held.room >= chunkBytes {
-				err = release()
-			}
-		}
-		if err != nil {
-			return err
 		}
 	}
+	return err
 }
 
-// stopAt writes and records all that came before the chunk at which the input broke off.
-func (im *Import) stopAt(c *chunk, writer *writers, now checkpoint) error {
-	if err := writer.flush(); err != nil {
+// take judges a chunk, and holds it unless the earlier run has written it.
+func (r *course) take(ctx context.Context, c *chunk) error {
+	switch {
+	case r.passed && (c.err != nil || c.tooOld != nil):
+		return r.stopAt(ctx, c)
+	case c.err != nil:
+		return c.err
+	case !r.passed && c.contradicts(r.earlier):
+		return errChanged
+	}
+	r.lines = c.lines
+	r.order.judge(&c.entries)
+	cells, expired := c.count()
+	r.goodCells += cells
+	if err := r.report(c, r.goodCells > 0); err != nil {
 		return err
 	}
-	if err := im.save(now); err != nil {
+	r.recent.separateAll(&c.entries, r.now, !r.passed)
+	if !r.passed {
+		r.writer.add(&c.entries, false)
+		r.passed = c.bytes >= r.earlier.Bytes
+		return nil
+	}
+	r.now.Expired = r.Expired.Add(expired)
+	r.now.Bytes, r.now.CRC, r.now.Cells, r.now.BadLines = c.bytes, c.crc, r.Cells.Add(cells), r.BadLines.Load()
+	r.hold(c)
+	return nil
+}
+
+// stopAt writes and records all that came before the chunk at which the input broke off, or its timestamp expired.
+func (r *course) stopAt(ctx context.Context, c *chunk) error {
+	if err := cmp.Or(r.release(ctx), r.writer.flush()); err != nil {
 		return err
 	}
-	return fmt.Errorf("%w. It is complete up to line %d, and nothing after that was written", c.err, c.lines)
+	why, lines := c.err, c.lines
+	if why == nil {
+		why, lines = c.tooOld, r.lines
+	}
+	if err := r.save(r.recent.toSaveAtEnd(r.now, r.saved)); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w. It is complete up to line %d, and nothing after that was written", why, lines)
 }
 
 // report tells of a chunk's bad lines. Those that are bad for an earlier line's sake are told of together.

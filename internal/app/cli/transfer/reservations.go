@@ -32,14 +32,15 @@ func (c *checkpoint) lastReservation() (last reservation) {
 	return last
 }
 
-// hold adds a chunk, for which no timestamp beyond highest was chosen. A stream asks for just those that it uses, since two that took
+// hold adds a chunk to the batch. A stream asks for just the timestamps that it uses, since two that took
 // all the time that passes would push each other ever further ahead. The spans of a named input begin with a millisecond, and double.
-func (im *Import) hold(b *batch, c *chunk, saved *checkpoint, highest tern.Timestamp) {
+func (r *course) hold(c *chunk) {
+	b, saved, highest := &r.held, &r.saved, r.recent.highest
 	b.chunks, b.room = append(b.chunks, c), b.room+c.room
-	if !c.stamped || im.Timestamp != tern.ServerTime {
+	if !c.stamped || r.Timestamp != tern.ServerTime {
 		return
 	}
-	if im.Stream {
+	if r.Stream {
 		b.stamps = append(b.stamps, stamp{Bytes: c.bytes, Timestamp: c.timestamp})
 	}
 	from := max(c.timestamp, saved.lastReservation().Until)
@@ -48,7 +49,7 @@ func (im *Import) hold(b *batch, c *chunk, saved *checkpoint, highest tern.Times
 	}
 	for from <= highest {
 		micros := max(from-saved.Timestamp, 1000)
-		if im.Stream {
+		if r.Stream {
 			micros = highest + 1 - from
 		}
 		micros = min(micros, wire.MaxReservedMicros)
@@ -56,12 +57,13 @@ func (im *Import) hold(b *batch, c *chunk, saved *checkpoint, highest tern.Times
 	}
 }
 
-// release empties a batch into the writers, once the progress file has its timestamps.
-func (im *Import) release(ctx context.Context, b *batch, saved *checkpoint, writer *writers) error {
+// release empties the batch into the writers, once the progress file has its timestamps.
+func (r *course) release(ctx context.Context) error {
+	b, saved := &r.held, &r.saved
 	if last := saved.lastReservation(); len(b.spans) > 0 {
 		asked := slices.Clone(b.spans)
 		asked[0].From = max(asked[0].From, int64(last.Until+last.Shift))
-		starts, err := im.Client.ReserveTimestamps(ctx, im.Table, asked)
+		starts, err := r.Client.ReserveTimestamps(ctx, r.Table, asked)
 		if err != nil {
 			return err
 		}
@@ -70,13 +72,13 @@ func (im *Import) release(ctx context.Context, b *batch, saved *checkpoint, writ
 		}
 	}
 	if saved.addStamps(b.stamps) || len(b.spans) > 0 {
-		if err := im.save(*saved); err != nil {
+		if err := r.save(*saved); err != nil {
 			return err
 		}
 	}
 	for _, c := range b.chunks {
 		c.restamp(saved.Reserved)
-		writer.add(&c.entries, true)
+		r.writer.add(&c.entries, true)
 	}
 	*b = batch{}
 	return nil
