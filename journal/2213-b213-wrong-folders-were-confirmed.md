@@ -15,6 +15,8 @@ The confirmed folder must also not lie beside the new one under another name. An
 
 A limit of one confirmation in a long period was suggested. It would not do: the first wrong folder, once confirmed, acknowledges writes together with the second.
 
+At first a place that 0.1.0 had never recorded counted as another. That stopped a cluster that was upgraded by replacing its machines. In that one rollout, only the search beside the folder guards.
+
 **What is left.** A wrong disk that is mounted in the very place of the right one, or a folder that is moved far away, looks just like a replacement. So does a container's scratch volume in place of a persistent one of the same type.
 To refuse those would be to refuse every replacement, which is what leaving the flag off does.
 
@@ -24,4 +26,4 @@ To refuse those would be to refuse every replacement, which is what leaving the 
 
 ## Cost
 
-A new disk at another path, or with another type of file system, needs `tern forget-disk`. So does one whose predecessor's place was never recorded, or was dropped from the record by a master of 0.1.0.
+A new disk at another path, or with another type of file system, needs `tern forget-disk`.

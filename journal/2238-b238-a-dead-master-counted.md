@@ -13,6 +13,9 @@ Both went by leases, which outlast a death.
 The leader calls the masters that are to stay, just before it answers or removes one. For `tern safe-to-stop` it calls the servers too: one that is silent is no other server, and its tablets are not served.
 A master can still die just after it has answered.
 
+A second test showed that an answer is not enough. So each master must now take a lease from etcd, and the storage nodes that stay must sync a probe. A drain too counts only nodes that answer
+(`sim.TestANodeThatCannotDoItsWorkDoesNotCountBeforeAStopOrADrain`). A storage node that only the servers miss still counts.
+
 ## Test
 
 `accidents.TestBugADeadMasterCountsTowardsTheQuorum`, `sim.TestBugANodeThatHasJustDiedCountsBeforeAStop`.

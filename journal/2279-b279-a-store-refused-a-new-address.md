@@ -10,8 +10,15 @@ The default domain was worked out from the address at every start. So was the de
 
 ## Fix
 
-With no `--domain`, a known node keeps its recorded one. With no `--name`, a node takes the one in the label of its `--dir`.
-That alone could put two domains on one machine. So a node that moves beside a running node of another domain is refused, and a new node joins the domain of one that has moved there, unless either has `--domain`.
+With no `--domain`, a known node keeps its recorded one. That alone could put two domains on one machine. So a node is refused on a host that the record of another default domain names,
+and a new node joins the domain of one that has moved there.
+
+A second test broke two parts of the first fix.
+
+- It counted only a neighbour that answered, so two nodes that booted together both ran. It now goes by the records, before and after it registers.
+- It took a default name from the folder's label. After a host was renamed, an empty folder then joined as a new, confirmed node, and a write was lost. That was undone.
+
+So nodes that swap hosts still need `--domain`, and a renamed host needs `--name`.
 
 ## Test
 

@@ -11,6 +11,7 @@ The node went on appending to the unlinked file, so the writer had no reason to 
 ## Fix
 
 A node that finds the file missing, in a check or in the master's pass over open segments, ends its stream. The log rolls, and the closed segment is repaired.
+So it does if the file is shorter than what was synced, as when another has taken its name (`sim.TestALogLeavesASegmentWhoseFileWasReplaced`).
 
 ## Test
 

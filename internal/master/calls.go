@@ -37,6 +37,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.ClaimBucket, self, (*leader).claimBucket)
 	handle(m, calls, wire.GetStatusBeforeStop, self, (*leader).status)
 
+	probeMaster.Handle(calls, m.probe)
 	wire.HandleReadClock(calls, m.Clock)
 	timeOf := func(l *leader) *clustertime.Service { return l.time }
 	handle(m, calls, wire.ConfirmTime, timeOf, (*clustertime.Service).Confirm)

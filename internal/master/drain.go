@@ -66,7 +66,7 @@ func (l *leader) mark(ctx context.Context, name string, isStore, draining bool) 
 	if marked := l.serverMgr.Draining(name); marked && draining {
 		return nil
 	} else if !marked {
-		if err := l.canSpare(name, isStore); err != nil && (draining || errs.Is(err, errs.NotFound)) {
+		if err := l.canSpare(ctx, name, isStore); err != nil && (draining || errs.Is(err, errs.NotFound)) {
 			return err
 		}
 	}
@@ -82,10 +82,10 @@ func (l *leader) mark(ctx context.Context, name string, isStore, draining bool) 
 	}))
 }
 
-func (l *leader) canSpare(name string, isStore bool) error {
+func (l *leader) canSpare(ctx context.Context, name string, isStore bool) error {
 	switch {
 	case isStore:
-		return l.replicationMgr.CanSpare(name)
+		return l.replicationMgr.CanSpare(ctx, name)
 	case !slices.ContainsFunc(l.serverMgr.All(), func(m *servermgr.Member) bool { return m.Name == name }):
 		return errs.New(errs.NotFound, "no server or storage node is named %.128q: tern status --all lists them", name)
 	case !slices.ContainsFunc(l.serverMgr.Willing(), func(m *servermgr.Member) bool { return m.Name != name && !l.serverMgr.Draining(m.Name) }):

@@ -2,6 +2,7 @@ package master
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,32 +23,48 @@ func (l *leader) statusBeforeStop(ctx context.Context, name string) (*wire.Statu
 	if err != nil {
 		return nil, errs.New(errs.Busy, "%w", err)
 	}
+	unwritable := l.replicationMgr.Unwritable(ctx, name)
 	return l.statusWith(ctx, func(s *wire.Status) {
 		var asking sync.WaitGroup
 		defer asking.Wait()
 		asking.Go(func() { l.askMasters(ctx, s.Masters) })
 		for i, server := range s.Servers {
-			asking.Go(func() { s.Servers[i].Silent = !l.answers(ctx, server.Addr) })
+			asking.Go(func() { s.Servers[i].Silent = !answers(ctx, l.Pool, wire.ReadClock, server.Addr) })
 		}
 		l.replicationMgr.Status(ctx, s)
 		for i, store := range s.Stores {
 			if store.Name == name {
 				s.Stores[i].Reliant = reliant
+			} else if store.State == "up" && slices.Contains(unwritable, store.Name) {
+				s.Stores[i].State = "failing"
 			}
 		}
 	})
 }
 
-// askMasters leaves only those up that answer.
+// askMasters leaves only those up that pass a probe.
 func (l *leader) askMasters(ctx context.Context, masters []wire.MasterStatus) {
 	parallel.Each(max(len(masters), 1), masters, func(i int, m wire.MasterStatus) {
-		masters[i].Up = m.Up && (m.Name == l.master.Name || l.answers(ctx, m.Addr))
+		masters[i].Up = m.Up && answers(ctx, l.Pool, probeMaster, m.Addr)
 	})
 }
 
-func (l *leader) answers(ctx context.Context, addr string) bool {
+func answers[Reply any](ctx context.Context, pool *rpc.Pool, method rpc.Method[rpc.None, Reply], addr string) bool {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	_, err := wire.ReadClock.Call(ctx, l.Pool, addr, &rpc.None{})
-	return err == nil
+	_, err := method.Call(ctx, pool, addr, &rpc.None{})
+	return err == nil || errs.Is(err, errs.Unimplemented)
+}
+
+// probeMaster succeeds if a master can change something in etcd, which its own member must then have stored. Cluster version 5 lacks it.
+const probeMaster = rpc.Method[rpc.None, rpc.None]("control.probe-master")
+
+func (m *master) probe(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	lease, err := m.Registry.NewLease(ctx, answerTimeout)
+	if err == nil {
+		lease.Release()
+	}
+	return nil, err
 }

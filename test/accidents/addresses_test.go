@@ -2,26 +2,17 @@ package accidents
 
 import "testing"
 
-// B279. Their names and domains are not those that this host would give them.
+// B279. Their domains are not those that this host would give them. The second must not join the first, even while that is down.
 func TestBugANodeWithDefaultFlagsRefusesANewHost(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{})
 	c.fill("t")
-	move := func(store string) {
-		c.stop(store)
-		args := []string{"store"}
-		for flag, value := range c.usualFlags(store) {
-			if flag != "--name" && flag != "--domain" {
-				args = append(args, flag, value)
-			}
-		}
-		c.spawn(store, args...)
-	}
-	move("store1")
+	c.stop("store1")
+	c.launch("store1", "--domain", "")
 	c.must("store1 being healthy", c.within(timeout, func() error { return checkHealth(c, "store1") }))
-	move("store2")
-	mustLog(c, "store2", "runs on the same host")
+	c.stop("store1", "store2")
+	c.launch("store2", "--domain", "")
+	mustLog(c, "store2", "last ran on the same host")
 	c.awaitExit("store2")
-	c.write("t", 1)
 	c.mustServe()
 }

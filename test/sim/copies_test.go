@@ -198,3 +198,39 @@ func TestBugANodeThatHasJustDiedCountsBeforeAStop(t *testing.T) {
 		}
 	})
 }
+
+// B238. Each still answers, or holds its lease.
+func TestANodeThatCannotDoItsWorkDoesNotCountBeforeAStopOrADrain(t *testing.T) {
+	s := calm()
+	s.Stores = 4
+	onStage(t, s, func(st *stage) {
+		standby := st.masters[1-slices.Index(st.masters, st.master)]
+		mend := all(st.stores[1].Disk().Stall(), st.always(world.Lose, step(standby.Host, "grant", nil)))
+		status, err := st.admin.StatusBeforeStop(st.within(serviceLimit), st.stores[0].Name)
+		mend()
+		st.must(err)
+		if status.Stores[1].State == "up" || slices.ContainsFunc(status.Masters, func(m tern.MasterStatus) bool { return m.Up == (m.Name == standby.Name) }) {
+			t.Errorf("%v and %v can write nothing, and the status has %+v and %+v", st.stores[1], standby, status.Stores[1], status.Masters)
+		}
+		defer st.stores[2].kill()()
+		if _, err := st.admin.Drain(st.within(serviceLimit), st.stores[0].Name); err == nil {
+			t.Error("a drain that leaves two nodes was accepted")
+		}
+	})
+}
+
+// B295. The node goes on appending to the file that it has open.
+func TestALogLeavesASegmentWhoseFileWasReplaced(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		open, folder := st.openSegment(), st.stores[0].Disk().Mount()
+		_, err := folder.Edit("copy")
+		st.must(err)
+		st.must(folder.Rename("copy", storefmt.Segment(open.File, open.Group).String()))
+		st.put("a", "logged")
+		time.Sleep(time.Second)
+		st.awaitRepair()
+		if time.Sleep(5 * time.Second); st.openSegment() == open {
+			t.Error("the log still counts on a file that has no name")
+		}
+	})
+}

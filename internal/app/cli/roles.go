@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/app/node"
-	"github.com/terntables/tern/internal/app/node/datadir"
 	"github.com/terntables/tern/internal/app/node/tuning"
 	"github.com/terntables/tern/internal/master"
 	"github.com/terntables/tern/internal/storage/store"
@@ -44,12 +42,6 @@ func roleCommand(cmd *cobra.Command, c *node.Config, port, httpPort int, run fun
 		}
 		if lease, err := flags.GetDuration("lease"); err == nil && lease < minLease {
 			return fmt.Errorf("a --lease of %v is too short: etcd grants none under %v", lease, minLease)
-		}
-		if dir, _ := flags.GetString("dir"); c.Name == "" && dir != "" { // The host may have been renamed.
-			label, _ := datadir.ReadLabel(dir) // The node reports what is wrong with it.
-			if name, ok := strings.CutPrefix(label.Owner, cmd.Name()+" "); ok {
-				c.Name = name
-			}
 		}
 		if c.Name == "" {
 			host, err := os.Hostname()

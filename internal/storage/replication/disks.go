@@ -145,9 +145,9 @@ func (rm *Manager) makesUpForEarlierDisks(view *files.View, n *files.Node) bool 
 func lostOnlyOn(view *files.View, seg registry.Segment, n *files.Node) bool {
 	replaced := slices.DeleteFunc(seg.Holders[:], func(h registry.Holder) bool {
 		holder := view.Node(h.Name)
-		return holder == nil || holder.Disk == h.Disk
+		return h.Run == 0 || holder == nil || holder.Disk == h.Disk
 	})
-	return len(replaced) == 1 && replaced[0].Name == n.Name && replaced[0].Run != 0
+	return len(replaced) == 1 && replaced[0].Name == n.Name
 }
 
 // confirmReplaceable confirms the refilled folders of the nodes that ask for that. One that is Behind could give masters that have been

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -16,10 +17,10 @@ import (
 )
 
 // CanSpare fails unless the other storage nodes could keep three copies of everything.
-func (rm *Manager) CanSpare(name string) error {
-	domains := map[string]bool{}
-	for _, n := range rm.files.View().Nodes {
-		if n.Name != name && n.Away() == 0 && !rm.draining(n.Name) {
+func (rm *Manager) CanSpare(ctx context.Context, name string) error {
+	domains, asked := map[string]bool{}, rm.collectUsage(ctx)
+	for _, n := range asked.view.Nodes {
+		if n.Name != name && n.Away() == 0 && asked.usage[n.Name] != nil && !rm.draining(n.Name) {
 			domains[n.Domain] = true
 		}
 	}
@@ -74,6 +75,28 @@ func (rm *Manager) Held(ctx context.Context, name string) (held wire.Drainage, _
 		}
 	}
 	return held, nil
+}
+
+// Unwritable probes the disks of the nodes that share a volume with one, and returns the names of those that do not sync in time.
+// Where little is written, nothing else may have found that out.
+func (rm *Manager) Unwritable(ctx context.Context, name string) []string {
+	view := rm.files.View()
+	n, partners := view.Node(name), map[*files.Node]bool{}
+	for _, v := range view.Volumes {
+		for _, other := range v.Nodes {
+			if other != n && slices.Contains(v.Nodes[:], n) {
+				partners[other] = true
+			}
+		}
+	}
+	return slices.Concat(parallel.Map(maxCalls, slices.Collect(maps.Keys(partners)), func(other *files.Node) []string {
+		ctx, cancel := rm.whileRunning(ctx, other, usageTimeout)
+		defer cancel()
+		if _, err := storerpc.Probe.Call(ctx, rm.files.Pool(), other.Addr, &other.To); err != nil {
+			return []string{other.Name}
+		}
+		return nil
+	})...)
 }
 
 // ReliantOn lists a node's volumes, and counts the files and log segments that have fewer than two sound copies without its own.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -103,8 +102,8 @@ func (s *store) worthRemembering(ctx context.Context, replaced []registry.KnownD
 // checkReplaces fails unless an unconfirmed folder has taken the place of the confirmed one, which is the only sign that the latter is gone.
 // Otherwise that may be whole, and the node go back to it when a wrong --dir or a missing mount is noticed.
 func (s *store) checkReplaces(before registry.Store) error {
-	if was := before.ConfirmedLocation(); was != s.Location {
-		return fmt.Errorf("it is %s, and the confirmed one was %s", s.Location, cmp.Or(was, "in a place that is not recorded"))
+	if was := before.ConfirmedLocation(); was != "" && was != s.Location { // Cluster version 5 recorded none.
+		return fmt.Errorf("it is %s, and the confirmed one was %s", s.Location, was)
 	}
 	if s.FindRenamed != nil {
 		if found := s.FindRenamed(identityPrefix + "*." + before.ConfirmedDisk() + ".*"); found != "" {

@@ -19,26 +19,44 @@ func (s *store) settleDomain(ctx context.Context, before registry.Store) error {
 			"storage node %q belongs to failure domain %q, not %q: start it in that domain, or under a new name with an empty folder",
 			s.Name, before.Domain, s.Domain)
 	}
-	if s.Domain != "" {
-		return nil
+	atHome := s.self.Domain == host && hostOf(before.Addr) == host && !before.Lost
+	if s.mayMeetOthers = s.self.DomainOfHost && !atHome; before.Run == 0 {
+		other, err := s.otherDomainOnHost(ctx)
+		if err != nil {
+			return err
+		}
+		s.self.Domain = cmp.Or(other.Domain, s.self.Domain)
 	}
-	var others []registry.Store
-	if err := s.insist(ctx, func() (err error) { others, err = s.Registry.Stores(ctx); return err }); err != nil {
+	return s.checkHost(ctx)
+}
+
+// checkHost must succeed before the node registers, and again afterwards: of two that start together, one then sees the other.
+func (s *store) checkHost(ctx context.Context) error {
+	other, err := s.otherDomainOnHost(ctx)
+	if other.Name == "" {
 		return err
 	}
-	for _, other := range others {
-		byDefault := other.DomainOfHost || other.Domain == host
-		if !byDefault || hostOf(other.Addr) != host || other.Domain == s.self.Domain || !s.stillRuns(ctx, other) {
-			continue
-		}
-		if before.Run != 0 {
-			return errs.New(errs.Precondition,
-				"storage node %q belongs to failure domain %q, and %q runs on the same host in %q: start it on another, or give --domain %[2]s to accept that",
-				s.Name, before.Domain, other.Name, other.Domain)
-		}
-		s.self.Domain = other.Domain
+	return errs.New(errs.Precondition,
+		"storage node %q belongs to failure domain %q, and %q last ran on the same host in %q: start it on another, or give --domain %[2]s to accept that",
+		s.Name, s.self.Domain, other.Name, other.Domain)
+}
+
+// otherDomainOnHost goes by the records, since a node that does not answer may be about to start. It returns a zero one if there is none.
+func (s *store) otherDomainOnHost(ctx context.Context) (found registry.Store, _ error) {
+	if !s.mayMeetOthers {
+		return found, nil
 	}
-	return nil
+	host := hostOf(s.Addr)
+	err := s.insist(ctx, func() error {
+		others, err := s.Registry.Stores(ctx)
+		for _, other := range others {
+			if (other.DomainOfHost || other.Domain == host) && hostOf(other.Addr) == host && other.Domain != s.self.Domain && !other.Lost {
+				found = other
+			}
+		}
+		return err
+	})
+	return found, err
 }
 
 func hostOf(addr string) string {

@@ -73,6 +73,10 @@ func (s *store) readThrough(ctx context.Context, r *storerpc.CopyRequest, pace *
 	}
 	defer func() { _ = f.Close() }()
 	if r.Name.Segment {
+		synced := s.limit(&storerpc.CopyRequest{Name: r.Name, Limit: storerpc.AsSynced})
+		if size, err := f.Size(); err == nil && size < synced { // The name may have become another file's.
+			s.endAppends(r.Name)
+		}
 		err = s.verifySegment(r, paced(ctx, f, pace))
 	} else {
 		err = storefmt.CopySorted(io.Discard, paced(ctx, f, pace), r.Name.File)

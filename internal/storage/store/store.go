@@ -77,6 +77,8 @@ type store struct {
 	commits   groupCommit
 	replaying *sync.WaitGroup // Counts the replays that are being tried again.
 
+	mayMeetOthers bool // Its domain is the default, and another may have a better claim to its host.
+
 	verifying, repairing *semaphore.Weighted
 	repairPace           *rate.Limiter
 
@@ -292,6 +294,11 @@ func (s *store) keepRecord(lease *registry.Lease, record *registry.Store, record
 		if s.reassess(record) || first {
 			if err := s.insist(ctx, func() error { return s.Registry.PutStore(ctx, lease, *record) }); err != nil {
 				return err
+			}
+			if first {
+				if err := s.checkHost(ctx); err != nil {
+					return err
+				}
 			}
 			recorded()
 		}

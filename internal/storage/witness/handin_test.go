@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -112,4 +113,14 @@ func TestADamagedNoteIsADoubtWhileItsSegmentMayBeOpen(t *testing.T) {
 			name = roll(uint64(i + 2))
 		}
 	})
+}
+
+// B364. They look like notes that a power cut has torn before they were confirmed.
+func TestBugNotesThatReadAsZerosAreNoDoubt(t *testing.T) {
+	d := disk.NewMemory()
+	must(t, open(t, d.Mount()).Keep(t.Context(), segment(1), progress{5, 5}))
+	d.Damage(func(_ string, data []byte) []byte { return make([]byte, len(data)) })
+	if New(d.Mount(), nil, 0, nil).Load(t.Context()) == nil {
+		testkit.KnownBug(t, 364)("a synced note is gone, and the witness does not know")
+	}
 }
