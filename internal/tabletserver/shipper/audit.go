@@ -1,7 +1,6 @@
 package shipper
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"maps"
@@ -50,15 +49,22 @@ type auditor struct {
 
 	mu        sync.Mutex // Guards the fields below.
 	inventory inventory  // It is replaced, and never changed.
-	// The latest control.ShipRequest.Audit, the latest that has looked for everything, and the latest whose scrub has ended or used up the burst.
-	asked, looked, scrubbed uint64
-	lost                    map[stored]error
+	// The latest control.ShipRequest.Audit, the round that brought it, and the latest audit whose scrub has ended or used up the burst.
+	asked, askedIn, scrubbed uint64
+	seen                     map[stored]sighting // For each object apart, since a tablet may bring its files in the middle of an audit.
+	lost                     map[stored]error
+}
+
+// sighting says which audit last looked for an object, and for how many bytes of it.
+type sighting struct {
+	audit uint64
+	bytes int64
 }
 
 func newAuditor(folder offsite.Folder, client *files.Client) *auditor {
 	return &auditor{
 		folder: folder, client: client, limiter: rate.NewLimiter(scrubBytesPerS, scrubBurstBytes),
-		lookDue: notify.NewSignal(), scrubDue: notify.NewSignal(), lost: map[stored]error{},
+		lookDue: notify.NewSignal(), scrubDue: notify.NewSignal(), seen: map[stored]sighting{}, lost: map[stored]error{},
 	}
 }
 
@@ -68,22 +74,53 @@ func (a *auditor) locked(f func()) {
 	f()
 }
 
-// check begins an audit if its number is new, and waits a while for it. Otherwise it looks for a sample of the objects.
-// It returns the latest audit that has looked for all, and the objects found missing or damaged since the last call.
-func (a *auditor) check(ctx context.Context, audit uint64, all inventory) (looked uint64, lost map[stored]error) {
+// check has the round's audit look for the objects that it has not seen, and waits a while for it. Later rounds also look for a sample.
+// It returns control.ShippedPart.AuditsBehind for the inventory, and the objects found missing or damaged since the last call.
+func (a *auditor) check(ctx context.Context, r round, all inventory) (behind uint64, lost map[stored]error) {
 	var isNew bool
-	a.locked(func() { isNew, a.asked, a.inventory = audit != 0 && audit != a.asked, cmp.Or(audit, a.asked), all })
+	a.locked(func() {
+		if r.audit != 0 && r.audit != a.asked {
+			a.asked, a.askedIn = r.audit, r.id
+		}
+		if isNew = a.askedIn == r.id; isNew {
+			a.scrubbed = 0
+		}
+		a.inventory = all
+		maps.DeleteFunc(a.seen, func(s stored, _ sighting) bool { return all[s].Bytes == 0 })
+	})
 	ctx, cancel := context.WithTimeout(ctx, neededFilesWait)
 	defer cancel()
+	a.lookDue.Raise()
 	if isNew {
-		a.lookDue.Raise()
 		a.scrubDue.Raise()
-		a.await(ctx, audit)
 	} else {
 		a.look(ctx, all, shuffled(all)[:min(len(all), offsite.CallsAtOnce)])
 	}
-	a.locked(func() { looked, lost, a.lost = a.looked, a.lost, map[stored]error{} })
-	return looked, lost
+	a.await(ctx, func() bool { return len(a.unseenLocked()) == 0 && (!isNew || a.scrubbed == a.asked) })
+	a.locked(func() {
+		for s := range all {
+			behind = max(behind, r.audit-a.seenByLocked(s))
+		}
+		lost, a.lost = a.lost, map[stored]error{}
+	})
+	return behind, lost
+}
+
+// seenByLocked returns the latest audit that has looked for all that is needed of an object, or zero.
+func (a *auditor) seenByLocked(s stored) uint64 {
+	if seen := a.seen[s]; seen.bytes >= a.inventory[s].Bytes {
+		return seen.audit
+	}
+	return 0
+}
+
+func (a *auditor) unseenLocked() (list []stored) {
+	for s := range a.inventory {
+		if a.seenByLocked(s) != a.asked {
+			list = append(list, s)
+		}
+	}
+	return list
 }
 
 func shuffled(all inventory) []stored {
@@ -92,10 +129,11 @@ func shuffled(all inventory) []stored {
 	return list
 }
 
-func (a *auditor) await(ctx context.Context, audit uint64) {
+// await calls ended under a.mu.
+func (a *auditor) await(ctx context.Context, ended func() bool) {
 	for done := false; ; {
 		next := a.advanced.Next()
-		if a.locked(func() { done = a.looked == audit && a.scrubbed == audit }); done {
+		if a.locked(func() { done = ended() }); done {
 			return
 		}
 		select {
@@ -111,8 +149,8 @@ func (a *auditor) latest() (audit uint64, all inventory) {
 	return audit, all
 }
 
-func (a *auditor) advance(stage *uint64, audit uint64) {
-	a.locked(func() { *stage = audit })
+func (a *auditor) noteScrubbed(audit uint64) {
+	a.locked(func() { a.scrubbed = audit })
 	a.advanced.Raise()
 }
 
@@ -128,31 +166,34 @@ func (a *auditor) settle(s stored, err error) bool {
 // keepLooking works until ctx ends.
 func (a *auditor) keepLooking(ctx context.Context) {
 	for a.lookDue.Wait(ctx) == nil {
-		audit, all := a.latest()
-		for left := a.look(ctx, all, shuffled(all)); len(left) > 0; left = a.look(ctx, all, left) {
-			if backoff.Sleep(ctx, lookEvery) != nil {
-				return
+		var audit uint64
+		var all inventory
+		var unseen []stored
+		a.locked(func() { audit, all, unseen = a.asked, a.inventory, a.unseenLocked() })
+		settled := a.look(ctx, all, unseen)
+		a.locked(func() {
+			for i, s := range unseen {
+				if settled[i] {
+					a.seen[s] = sighting{audit, all[s].Bytes}
+				}
 			}
+		})
+		a.advanced.Raise()
+		if slices.Contains(settled, false) && backoff.Sleep(ctx, lookEvery) == nil {
+			a.lookDue.Raise()
 		}
-		a.advance(&a.looked, audit)
 	}
 }
 
-// look returns the objects of this copy that the bucket has said nothing of. For the files of a source, the leader has read their pin.
-func (a *auditor) look(ctx context.Context, all inventory, list []stored) (doubtful []stored) {
-	settled := parallel.Map(offsite.CallsAtOnce, list, func(s stored) bool {
+// look reports for each object whether the bucket has said anything of it. For the files of a source, it is enough that the leader has read their pin.
+func (a *auditor) look(ctx context.Context, all inventory, list []stored) (settled []bool) {
+	return parallel.Map(offsite.CallsAtOnce, list, func(s stored) bool {
 		from, err := a.open(ctx, s)
 		if err == nil {
 			_, err = from.ReadAt(make([]byte, 1), all[s].Bytes-1)
 		}
 		return a.settle(s, err) || s.file.Volume.Offsite()
 	})
-	for i, s := range list {
-		if !settled[i] {
-			doubtful = append(doubtful, s)
-		}
-	}
-	return doubtful
 }
 
 func (a *auditor) open(ctx context.Context, s stored) (io.ReaderAt, error) {
@@ -171,22 +212,27 @@ func (a *auditor) open(ctx context.Context, s stored) (io.ReaderAt, error) {
 
 // keepScrubbing works until ctx ends.
 func (a *auditor) keepScrubbing(ctx context.Context) {
-	last := map[stored]time.Time{}
+	type reading struct {
+		audit uint64
+		at    time.Time
+	}
+	last := map[stored]reading{}
 	for a.scrubDue.Wait(ctx) == nil {
 		audit, all := a.latest()
-		maps.DeleteFunc(last, func(s stored, _ time.Time) bool { return all[s].Bytes == 0 })
+		maps.DeleteFunc(last, func(s stored, _ reading) bool { return all[s].Bytes == 0 })
 		list := shuffled(all) // Or a server that restarts often would never get to the end.
-		slices.SortStableFunc(list, func(x, y stored) int { return last[x].Compare(last[y]) })
+		list = slices.DeleteFunc(list, func(s stored) bool { return last[s].audit == audit })
+		slices.SortStableFunc(list, func(x, y stored) int { return last[x].at.Compare(last[y].at) })
 		settled := parallel.Map(packsAtOnce, list, func(s stored) bool {
 			now, needed := a.latest()
 			return now == audit && needed[s].Bytes > 0 && a.settle(s, a.scrub(ctx, s, all[s]))
 		})
 		for i, s := range list {
 			if settled[i] {
-				last[s] = time.Now()
+				last[s] = reading{audit, time.Now()}
 			}
 		}
-		a.advance(&a.scrubbed, audit)
+		a.noteScrubbed(audit)
 	}
 }
 
@@ -215,7 +261,7 @@ func (r pacedReader) ReadAt(p []byte, off int64) (int, error) {
 	n, err := r.ReaderAt.ReadAt(p, off)
 	if err == nil && !a.limiter.AllowN(time.Now(), n) {
 		audit, _ := a.latest()
-		a.advance(&a.scrubbed, audit)
+		a.noteScrubbed(audit)
 		err = a.limiter.WaitN(r.ctx, n)
 	}
 	return n, err

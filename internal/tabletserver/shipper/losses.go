@@ -13,10 +13,10 @@ import (
 )
 
 // audit fails if the bucket has lost something that a part could name. That is then sent again, or no longer named.
-func (s *session) audit(ctx context.Context) error {
-	all := s.inventory()
-	looked, lost := s.auditor.check(ctx, s.round.audit, all)
-	s.round.auditsBehind = s.round.audit - looked
+func (s *session) audit(ctx context.Context, chosen []published) error {
+	all := s.inventory(chosen)
+	behind, lost := s.auditor.check(ctx, s.round, all)
+	s.round.auditsBehind = behind
 	var failure error
 	for object, why := range lost {
 		s.disbelieve(object, why)
@@ -36,10 +36,13 @@ func (s stored) String() string {
 }
 
 // inventory lists all that the next part could name without uploading it.
-func (s *session) inventory() inventory {
+func (s *session) inventory(chosen []published) inventory {
 	all, rows := inventory{}, map[*catalog.Row]bool{}
 	for _, row := range s.group.CommittedRows() {
 		rows[row] = true
+	}
+	for _, p := range chosen {
+		rows[p.row] = true
 	}
 	for _, p := range s.published {
 		rows[p.row], all[stored{object: p.ref.Pack}] = true, s.packs[p.ref.Pack].Fingerprint

@@ -79,11 +79,10 @@ func (s *session) shipPart(ctx context.Context) error {
 		return err
 	}
 	awaitFiles()
-	if err := s.audit(ctx); err != nil {
+	chosen, leftOut := s.choose(due, log.after) // First, so that the audit knows of every file that the part names.
+	if err := s.audit(ctx, chosen); err != nil {
 		return err
 	}
-
-	chosen, leftOut := s.choose(due, log.after)
 	if len(chosen) > 0 {
 		if err := s.uploadRows(ctx, chosen); err != nil {
 			return err
