@@ -98,7 +98,8 @@ var worksWithoutStores = []string{
 
 // awaitsFounding has the calls that would be answered wrongly, or undone, while a cluster has yet to get the records of an off-site point.
 var awaitsFounding = []string{
-	string(wire.CreateTable), string(wire.DropTable), string(wire.ListTables), string(wire.ListTokens), string(wire.RevokeToken),
+	string(wire.CreateTable), string(wire.DropTable), string(wire.ListTables),
+	string(wire.CreateToken), string(wire.ListTokens), string(wire.RevokeToken),
 	string(wire.GetSettings), string(wire.SetSettings), string(wire.ChangeSettings),
 }
 

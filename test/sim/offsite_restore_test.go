@@ -271,3 +271,20 @@ func TestBugAFoundingDeniesNoTableAndUndoesNoSetting(t *testing.T) {
 		}
 	})
 }
+
+func TestBugNoNewTokenTakesTheNameOfOneThatAFoundingRestores(t *testing.T) {
+	t.Parallel()
+	simulateSites(t, calm(), onRequest, func(s *sites) {
+		grants := tern.Grants{Read: []string{recordedTable}}
+		_, err := s.admin.CreateToken(s.within(serviceLimit), "app", grants)
+		s.must(err)
+		s.syncCopy()
+		s.destroy()
+		time.AfterFunc(15*time.Second, s.bucket.Fail(failing(world.BucketHangs)))
+		site := s.found(s.bucket, offsite.Choice{URL: s.url}, 0)
+		if _, err := site.admin.CreateToken(site.within(repairLimit), "app", grants); !errors.Is(err, tern.ErrExists) {
+			t.Errorf("making a token of the same name gives %v", err)
+		}
+		site.must(site.awaitRestore())
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/bench/scenario"
 	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/errs"
 )
 
 const (
@@ -99,6 +100,8 @@ func (t target) connect(ctx context.Context, flags credentialFlags) (*scenario.G
 	case errors.Is(err, tern.ErrUnavailable) && t.guess && credentials.TLS == nil:
 		// How each address failed would be only noise, so err is wrapped and not shown.
 		return nil, fmt.Errorf("no cluster answers at %s: start one with 'tern up', or name yours with --cluster or --masters%.0w", t.addrs[0], err)
+	case errs.Is(err, errs.Busy): // A node has answered.
+		return nil, err
 	case err != nil:
 		return nil, fmt.Errorf("cannot reach the cluster %s\n%w", where, err)
 	}

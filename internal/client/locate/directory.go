@@ -317,6 +317,8 @@ func ask[Request, Reply any](
 			refused = refused || errs.Is(r.err, errs.NotServing)
 			if errs.Is(r.err, errs.Busy) {
 				busy = r.err
+			} else if refusal := errors.Unwrap(r.err); errs.Is(r.err, errs.Unreachable) && errs.Is(refusal, errs.Busy) { // It cannot check the token yet.
+				busy = refusal
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/rpc/access"
@@ -24,6 +25,17 @@ type Token struct {
 // Tokens returns them in order of name.
 func (r *Registry) Tokens(ctx context.Context) ([]Token, error) {
 	return list[Token](ctx, r, keyspace.TokensPrefix)
+}
+
+// CheckTokensRestored fails with ErrRestoring while a founding has yet to add the tokens of its off-site copy.
+func (r *Registry) CheckTokensRestored(ctx context.Context) error {
+	founding, err := r.Source(ctx, ids.FirstOffsite)
+	if errs.Is(err, errs.NotFound) {
+		return nil
+	} else if err == nil && founding.Origin != nil && !founding.Origin.Configured {
+		return ErrRestoring
+	}
+	return err
 }
 
 // TokensChanged returns when a token was last made or revoked, or zero.

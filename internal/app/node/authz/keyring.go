@@ -85,10 +85,21 @@ func (k *Keyring) FollowTables(ctx context.Context, reg *registry.Registry) {
 	}
 }
 
-// refresh shares one question among all who ask at once.
-func (k *Keyring) refresh(ctx context.Context) error {
+func (k *Keyring) refresh(ctx context.Context) error { return k.ask(ctx, "tokens", k.load) }
+
+// ask shares one question to etcd among all who ask it at once.
+func (k *Keyring) ask(ctx context.Context, name string, question func(context.Context, *registry.Registry) error) error {
 	select {
-	case result := <-k.refreshing.DoChan("", func() (any, error) { return nil, k.load(context.WithoutCancel(ctx)) }):
+	case result := <-k.refreshing.DoChan(name, func() (any, error) {
+		defer time.Sleep(refreshGap)
+		if reg := k.registry.Load(); reg != nil {
+			return nil, question(context.WithoutCancel(ctx), reg)
+		}
+		if why := k.whyStarting.Load(); why != nil {
+			return nil, errs.New(errs.Busy, "%s", (*why)())
+		}
+		return nil, errs.New(errs.Busy, "it is starting")
+	}):
 		return result.Err
 	case <-ctx.Done():
 		return ctx.Err()
@@ -106,20 +117,12 @@ func (k *Keyring) CheckFresh(ctx context.Context) error {
 	return nil
 }
 
-func (k *Keyring) load(ctx context.Context) (err error) {
-	defer time.Sleep(refreshGap)
+func (k *Keyring) load(ctx context.Context, reg *registry.Registry) (err error) {
 	defer func(asked time.Time) {
 		if err == nil {
 			k.checked.Store(&asked)
 		}
 	}(time.Now())
-	reg := k.registry.Load()
-	if why := k.whyStarting.Load(); reg == nil && why != nil {
-		return errs.New(errs.Busy, "%s", (*why)())
-	}
-	if reg == nil {
-		return errs.New(errs.Busy, "it is starting")
-	}
 	changed, err := reg.TokensChanged(ctx)
 	if old := k.tokens.Load(); err != nil || old != nil && old.changed == changed {
 		return err
@@ -181,7 +184,7 @@ func (k *Keyring) Identify(ctx context.Context, state *tls.ConnectionState, secr
 	return access.Caller{Token: token}, nil
 }
 
-// search is find, but allows for a token that has only just been made.
+// search is find, but allows for a token that has only just been made, or that a founding has yet to restore.
 func (k *Keyring) search(ctx context.Context, hash access.Hash) (*access.Token, error) {
 	if token := k.find(hash); token != nil {
 		return token, nil
@@ -190,6 +193,8 @@ func (k *Keyring) search(ctx context.Context, hash access.Hash) (*access.Token, 
 	if k.doubts.Add(1) > maxDoubts {
 		return nil, errs.New(errs.Busy, "this node does not know the token, and has too many others to ask about: try again")
 	}
+	// This is asked first, since the restore may end at any time.
+	incomplete := k.ask(ctx, "founding", func(ctx context.Context, reg *registry.Registry) error { return reg.CheckTokensRestored(ctx) })
 	for range 2 { // The first may have begun before the token was made.
 		if err := k.refresh(ctx); err != nil {
 			return nil, errs.New(errs.Busy, "this node does not know the token, and cannot ask the masters (%w): "+
@@ -197,6 +202,9 @@ func (k *Keyring) search(ctx context.Context, hash access.Hash) (*access.Token, 
 		} else if token := k.find(hash); token != nil {
 			return token, nil
 		}
+	}
+	if incomplete != nil {
+		return nil, errs.New(errs.Busy, "this node does not know the token yet: %w", incomplete)
 	}
 	return nil, errBadToken
 }
