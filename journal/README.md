@@ -741,3 +741,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2364](2364-b364-zeroed-notes.md) B364: a witness whose notes read as zeros reports none
 - [2359](2359-b359-a-sync-skipped-arriving-tablets.md) B359: a sync did not audit the tablets that arrived during it
 - [2360](2360-b360-a-founding-denied-its-tokens.md) B360: a founding from an off-site copy denied its tokens
+- [2361](2361-b361-one-slow-connection-stopped-points.md) B361: one slow connection to the bucket stopped all points

@@ -165,7 +165,10 @@ func (b *Bucket) explain(doing, name string, err error) error {
 
 // Get returns n bytes of an object, or fewer if it ends first.
 func (b *Bucket) Get(ctx context.Context, name string, off int64, n int) (data []byte, err error) {
-	err = b.reads.pass(ctx, n >= largeReadBytes, func(ctx context.Context) error { data, err = b.get(ctx, name, off, n); return err })
+	err = b.reads.pass(ctx, n >= largeReadBytes, func(ctx context.Context) error {
+		data, err = race(ctx, max(b.hedge.After(n), probeEvery), func(ctx context.Context) ([]byte, error) { return b.get(ctx, name, off, n) })
+		return err
+	})
 	return data, b.explain("reading", name, err)
 }
 
@@ -220,7 +223,9 @@ func (b *Bucket) putWith(ctx context.Context, name string, data []byte, o minio.
 // send returns the object's ETag. A caller that does not read the object back must see that there is one.
 func (b *Bucket) send(ctx context.Context, name string, data []byte, o minio.PutObjectOptions) (string, error) {
 	o.DisableContentSha256 = true
-	stored, err := b.core.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(data), "", o)
+	stored, err := raceWrite(ctx, len(data), func(ctx context.Context) (minio.UploadInfo, error) {
+		return b.core.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), checksum(data), "", o)
+	})
 	return stored.ETag, err
 }
 

@@ -75,8 +75,10 @@ func (u *Upload) send(part []byte) error {
 			}
 		}
 		number := len(u.parts) + 1
-		sent, err := b.core.PutObjectPart(ctx, b.name, b.prefix+u.name, u.id, number, bytes.NewReader(part), int64(len(part)),
-			minio.PutObjectPartOptions{Md5Base64: checksum(part), DisableContentSha256: true})
+		sent, err := raceWrite(ctx, len(part), func(ctx context.Context) (minio.ObjectPart, error) {
+			return b.core.PutObjectPart(ctx, b.name, b.prefix+u.name, u.id, number, bytes.NewReader(part), int64(len(part)),
+				minio.PutObjectPartOptions{Md5Base64: checksum(part), DisableContentSha256: true})
+		})
 		u.parts = append(u.parts, minio.CompletePart{PartNumber: number, ETag: sent.ETag})
 		return err
 	})
