@@ -742,3 +742,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2359](2359-b359-a-sync-skipped-arriving-tablets.md) B359: a sync did not audit the tablets that arrived during it
 - [2360](2360-b360-a-founding-denied-its-tokens.md) B360: a founding from an off-site copy denied its tokens
 - [2361](2361-b361-one-slow-connection-stopped-points.md) B361: one slow connection to the bucket stopped all points
+- [2355](2355-b355-a-slow-leader-stops-expiry.md) B355: a leader with a slow link stops expiry
+- [2356](2356-b356-a-slow-leader-fences-nobody.md) B356: a leader with a slow link fences nobody
+- [2357](2357-b357-a-slow-disk-keeps-leading-etcd.md) B357: a master with a slow disk holds up recovery
+- [2358](2358-b358-a-slow-server-is-never-counted.md) B358: a count at a server with a slow link never ends

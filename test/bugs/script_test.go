@@ -23,6 +23,12 @@ func TestMain(m *testing.M) {
 // runScript runs a script on the program under test.
 func runScript(t *testing.T, name string) {
 	t.Helper()
+	judgeScript(t, name, t.Fatalf)
+}
+
+// judgeScript is runScript with the means to report that the bug shows.
+func judgeScript(t *testing.T, name string, shows testkit.Errorf) {
+	t.Helper()
 	program := testkit.Program(t)
 	log, err := os.Create(filepath.Join(t.TempDir(), "log")) // With a pipe, Run would wait for the script's children too.
 	testkit.Check(t, err)
@@ -41,7 +47,9 @@ func runScript(t *testing.T, name string) {
 	if errors.As(failure, &exit) && exit.ExitCode() == cannotJudge && os.Geteuid() != 0 {
 		t.Skipf("%s could not judge, and may need root:\n%s", name, output)
 	}
-	if failure != nil {
+	if exit != nil && exit.ExitCode() == 1 {
+		shows("%s: %v\n%s", name, failure, output)
+	} else if failure != nil {
 		t.Fatalf("%s: %v\n%s", name, failure, output)
 	}
 }

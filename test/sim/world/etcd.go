@@ -83,7 +83,7 @@ func (w *World) eachLease(f func(context.Context, kv.Lease) error) {
 // travel reports whether a message has crossed a link before ctx ended.
 func (w *World) travel(ctx context.Context, l link, fate Fate) bool {
 	w.mu.Lock()
-	delay := w.delay(fate, l.from.slowNet+l.to.slowNet)
+	delay := l.from.distance + w.delay(fate, l.from.slowNet+l.to.slowNet)
 	w.mu.Unlock()
 	return backoff.Sleep(ctx, delay) == nil && w.await(ctx, func() bool { return w.open(l) })
 }

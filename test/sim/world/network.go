@@ -73,7 +73,7 @@ func (l *listener) close() {
 func (p *Process) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	w, from := p.host.world, p.host
 	var to *Host
-	reached := backoff.Sleep(ctx, 2*w.latency) == nil && w.await(ctx, func() bool {
+	reached := backoff.Sleep(ctx, w.roundTrip(from, addr)) == nil && w.await(ctx, func() bool {
 		to = w.hosts[addr]
 		return p.ctx.Err() != nil || to != nil && from.awake() && to.off == 0 && w.cuts[link{from, to}]+w.cuts[link{to, from}] == 0
 	})
@@ -94,6 +94,16 @@ func (p *Process) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	l.waiting = append(l.waiting, far)
 	l.wake.Raise()
 	return near, nil
+}
+
+func (w *World) roundTrip(from *Host, addr string) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	d := 2*w.latency + from.distance
+	if to := w.hosts[addr]; to != nil {
+		d += to.distance
+	}
+	return d
 }
 
 // ResetConnections breaks all that the host has, and loses what is in them.
@@ -213,7 +223,11 @@ func (c *conn) reachable() bool {
 
 func (c *conn) send(data []byte, fate Fate) {
 	from, to := c.process.host, c.peer.process.host
-	c.peer.arriving = append(c.peer.arriving, packet{data, time.Now().Add(from.world.delay(fate, from.slowNet+to.slowNet))})
+	delay := from.distance + from.world.delay(fate, from.slowNet+to.slowNet)
+	if from.narrow > 0 && len(data) > 1500 {
+		delay += 24 * time.Hour
+	}
+	c.peer.arriving = append(c.peer.arriving, packet{data, time.Now().Add(delay)})
 	c.peer.wake.Raise()
 }
 

@@ -194,7 +194,8 @@ type Host struct {
 	kernel   *Host // Nil unless it is a container.
 
 	// Each of these is a sum over the faults that are under way.
-	off, paused, deluded         int
+	off, paused, deluded, narrow int
+	distance                     time.Duration
 	slowNet, slowDisk, watchLags time.Duration
 	skew                         time.Duration
 	noNTP                        bool
@@ -221,6 +222,12 @@ func (h *Host) Delude() (undo func()) { return raise(h.world, &h.deluded, 1) }
 
 // SlowNetwork delays each message to or from the host by up to d.
 func (h *Host) SlowNetwork(d time.Duration) (undo func()) { return raise(h.world, &h.slowNet, d) }
+
+// DelaySending makes all that the host sends arrive d late, its part of a handshake too.
+func (h *Host) DelaySending(d time.Duration) (undo func()) { return raise(h.world, &h.distance, d) }
+
+// LoseLargePackets holds up each message of over 1,500 bytes from the host for a day, and so all that follows on its connection.
+func (h *Host) LoseLargePackets() (undo func()) { return raise(h.world, &h.narrow, 1) }
 
 // SlowDisk delays each sync by up to d.
 func (h *Host) SlowDisk(d time.Duration) (undo func()) { return raise(h.world, &h.slowDisk, d) }

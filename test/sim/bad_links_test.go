@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
+)
+
+// countsNotes reports whether a count is answered within a limit. It must then be right.
+func (st *stage) countsNotes(limit time.Duration, want int64) bool {
+	st.t.Helper()
+	got, err := st.admin.Table(notes).Count(st.within(limit), tern.All())
+	if errors.Is(err, context.DeadlineExceeded) {
+		st.t.Log(err)
+		return false
+	}
+	st.must(err)
+	testkit.Equal(st.t, "the count", got, want)
+	return true
+}
+
+func TestBugAServerThatLosesLargePacketsKeepsItsTablets(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		value := noise(4000)
+		st.put("a", value)
+		mend := st.owner.LoseLargePackets()
+		_, err := get(st.within(serviceLimit), st.admin, "a")
+		if errors.Is(err, context.DeadlineExceeded) && st.rows(notes)[0].Owner.Name == st.owner.Name {
+			testkit.KnownBug(t, 278)("%v still has the tablet, and the read got: %v", st.owner, err)
+		} else {
+			st.must(err)
+		}
+		mend()
+		st.owner.ResetConnections()
+		st.expect("a", value)
+	})
+}
+
+// Fencing a server takes about 25 s.
+func TestBugServersThatAreCutOffTogetherAreFencedInTurn(t *testing.T) {
+	s := calm()
+	s.Servers = 6
+	onStage(t, s, func(st *stage) {
+		st.put("a", "acknowledged")
+		before := st.incarnations()
+		for _, n := range []*node{st.cataloger, st.owner} {
+			defer st.sever(hostsOf(n), append(st.allBut(n), st.clients...))()
+		}
+		if !st.countsNotes(38*time.Second, 1) {
+			testkit.KnownBug(t, 300)("38 s after %v and %v were cut off, these are fenced: %v", st.cataloger, st.owner, st.fenced(before))
+		}
+		st.expect("a", "acknowledged")
+	})
+}
+
+// underASlowLeader runs a scenario once the leader needs longer to read and write the watermark than servers leave it alone.
+func underASlowLeader(t *testing.T, scenario func(*stage, *versions)) {
+	onStage(t, calm(), func(st *stage) {
+		v := st.newVersions()
+		v.createFleeting()
+		v.putFleeting()
+		st.put("a", "acknowledged")
+		mend := st.master.DelaySending(800 * time.Millisecond)
+		time.Sleep(20 * time.Second)
+		scenario(st, v)
+		mend()
+		st.expect("a", "acknowledged")
+	})
+}
+
+func TestBugALeaderWithASlowLinkStopsExpiry(t *testing.T) {
+	underASlowLeader(t, func(st *stage, v *versions) {
+		v.putFleeting()
+		time.Sleep(32 * time.Second)
+		row, err := st.admin.Table(fleeting).Get(st.within(serviceLimit), []byte("a"))
+		if st.must(err); len(row.Cells) > 0 {
+			testkit.KnownBug(t, 355)("a cell is returned 30 s after it was due")
+		}
+	})
+}
+
+func TestBugALeaderWithASlowLinkFencesNobody(t *testing.T) {
+	underASlowLeader(t, func(st *stage, _ *versions) {
+		st.owner.kill()
+		if !st.countsNotes(serviceLimit, 1) {
+			testkit.KnownBug(t, 356)("a dead server's tablets are unserved, and the leader has lost %d races", st.diary.count("the record was changed meanwhile"))
+		}
+	})
+}
+
+func TestBugACountAtAServerWithASlowLinkNeverEnds(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "acknowledged")
+		st.put("z", "acknowledged")
+		var err error
+		st.admin, err = st.connect(st.within(serviceLimit))
+		st.must(err)
+		defer st.owner.DelaySending(700 * time.Millisecond)()
+		if !st.countsNotes(serviceLimit, 2) {
+			testkit.KnownBug(t, 358)("two rows were not counted in %v", serviceLimit)
+		}
+	})
+}

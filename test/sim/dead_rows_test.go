@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/storage/storerpc"
+	"github.com/terntables/tern/test/sim/world"
+)
+
+// Each read of a file takes half a second, as from a slow bucket, and the deleted rows are more than the cache holds.
+func TestBugAScanCannotPassALongStretchOfDeletedRows(t *testing.T) {
+	testkit.Slow(t)
+	onStage(t, calm(), func(st *stage) {
+		const dead, live = 100, 20000
+		table, value := st.admin.Table(notes), noise(900_000)
+		var small, deletes tern.Batch
+		for i := range dead {
+			st.put(fmt.Sprint("a", i), value)
+			deletes.Add(fmt.Append(nil, "a", i), tern.DeleteRow())
+		}
+		for i := range live {
+			small.Put(fmt.Append(nil, "b", i), "f", nil, 1000, []byte("live"))
+		}
+		st.must(table.Write(st.within(serviceLimit), &small))
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.must(table.Write(st.within(serviceLimit), &deletes))
+		defer st.always(world.Tardy, step(st.owner.Host, string(storerpc.Read), nil))()
+		rows := 0
+		for _, err := range table.Scan(st.ctx, tern.All()) {
+			if rows == 0 && strings.Contains(fmt.Sprint(err), "no answer") {
+				testkit.KnownBug(t, 299)("the scan gave up before its first row: %v", err)
+				return
+			}
+			st.must(err)
+			rows++
+		}
+		testkit.Equal(st.t, "the rows", rows, live)
+	})
+}
