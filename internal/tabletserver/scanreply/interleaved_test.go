@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/block"
@@ -51,8 +52,11 @@ func sendSpans(t *testing.T, list spans) (decoded int) {
 	for _, s := range list {
 		want = appendCells(want, s)
 	}
-	borrowed := sendCursor(t, &borrower{spans: list, copies: map[*block.Block]*block.Block{}}, want)
-	decoded = sendCursor(t, &list, want)
+	var borrowed int
+	synctest.Test(t, func(t *testing.T) { // By a real clock an answer may end early, after a second.
+		borrowed = sendCursor(t, &borrower{spans: list, copies: map[*block.Block]*block.Block{}}, want)
+		decoded = sendCursor(t, &list, want)
+	})
 	if borrowed != decoded {
 		t.Errorf("the caller decoded %d cells of borrowed blocks, and %d of others", borrowed, decoded)
 	}
