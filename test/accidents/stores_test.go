@@ -289,10 +289,11 @@ func TestBugStrayStoreWithALostStampBlocksTheRestart(t *testing.T) {
 	c.members = append(c.members, "store1")
 	c.start("master2", "store1")
 	c.wait(5 * time.Second)
-	if err := createATable(c); err != nil {
+	if err = createATable(c); err != nil && strings.Contains(c.log("master2"), "store1 at "+c.addr("store1", "--listen")) {
 		testkit.KnownBug(t, 69)("no table can be made after the master's restart: %v", err)
 		return
 	}
+	c.must("creating a table", err)
 	c.mustServe()
 }
 

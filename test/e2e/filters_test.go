@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -68,8 +69,11 @@ func readAmongSlowFilters(t *testing.T, callers int, keptOut testkit.Errorf) {
 	time.Sleep(3 * time.Second)
 	within, stop := context.WithTimeout(ctx, 45*time.Second)
 	defer stop()
-	if _, err := table.Get(within, []byte("ours")); err != nil {
-		keptOut("another large row could not be read: %v", err)
+	_, refusal := table.Get(within, []byte("ours"))
+	if errors.Is(refusal, context.DeadlineExceeded) || refusal != nil && strings.Contains(refusal.Error(), "need much memory") {
+		keptOut("another large row could not be read: %v", refusal)
+	} else {
+		r.must(refusal)
 	}
 }
 

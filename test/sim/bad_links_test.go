@@ -99,6 +99,8 @@ func TestBugACountAtAServerWithASlowLinkNeverEnds(t *testing.T) {
 		var err error
 		st.admin, err = st.connect(st.within(serviceLimit))
 		st.must(err)
+		time.Sleep(time.Second)
+		st.clients[len(st.clients)-1].ResetConnections() // A call on an idle connection would be in time.
 		defer st.owner.DelaySending(700 * time.Millisecond)()
 		if !st.countsNotes(serviceLimit, 2) {
 			testkit.KnownBug(t, 358)("two rows were not counted in %v", serviceLimit)

@@ -302,8 +302,10 @@ func TestBugADropThatIsSlowInsideTheClusterIsOvertakenWithoutEnd(t *testing.T) {
 		})()
 		st.must(slow.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c")))) // By itself it is quick enough.
 		contested.Store(true)
-		if err := slow.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c"))); err != nil {
+		if err := slow.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c"))); errors.Is(err, context.DeadlineExceeded) && others.Load() > 1 {
 			testkit.KnownBug(t, 83)("the drop was sent %d times while %d others succeeded: %v", rounds.Load()-1, others.Load(), err)
+		} else {
+			st.must(err)
 		}
 	})
 }

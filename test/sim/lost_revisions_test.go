@@ -236,10 +236,12 @@ func TestBugAClientStaysOutThoughTheLateStorageNodesAgree(t *testing.T) {
 		})
 		time.Sleep(10 * time.Second)
 		boot()
-		if _, err := get(st.within(serviceLimit), client, "a"); err != nil {
+		_, err := get(st.within(serviceLimit), client, "a")
+		if errors.Is(err, context.DeadlineExceeded) {
 			testkit.KnownBug(t, 172)("the client stays out: %v", err)
 			return
 		}
+		st.must(err)
 		st.requireNote(client, "acknowledged")
 	})
 }

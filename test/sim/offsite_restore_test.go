@@ -237,8 +237,10 @@ func TestBugALostOffsiteLogCannotBeGivenUp(t *testing.T) {
 			}
 			return site.awaitRestore()
 		})
-		if err != nil {
+		if err != nil && strings.Contains(err.Error(), "/logs/") && strings.Contains(err.Error(), "is missing") {
 			testkit.KnownBug(t, 198)("the restore does not end: %v", err)
+		} else {
+			site.must(err)
 		}
 	})
 }

@@ -391,8 +391,11 @@ func TestBugDistantCallersOfAGatewayHoldUpANearWriterOfTheirRow(t *testing.T) {
 	}
 	for busy.Err() == nil {
 		began := time.Now()
-		if _, err := u.rawData.MutateRow(t.Context(), put); err != nil || time.Since(began) > time.Second {
-			testkit.KnownBug(t, 125)("a near write took %v (%v)", time.Since(began), err)
+		if _, err := u.rawData.MutateRow(t.Context(), put); err != nil {
+			t.Fatalf("a near write failed: %v", err)
+		}
+		if took := time.Since(began); took > time.Second {
+			testkit.KnownBug(t, 125)("a near write took %v", took)
 			stop()
 		}
 	}

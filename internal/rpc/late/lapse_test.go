@@ -73,12 +73,13 @@ func admitLate(t *testing.T, refused testkit.Errorf, comes time.Duration, delays
 			a, end := longAttempt(t, new(Sender), g, func() time.Duration { return delay })
 			time.Sleep(comes)
 			received, err := g.Receive(t.Context(), &a.Validity)
-			if err != nil {
+			if Overdue(err) {
 				refused("with confirmations that take %v: %v", delay, err)
 				end()
 				time.Sleep(delay)
 				return
 			}
+			testkit.Check(t, err)
 			for range 40 {
 				time.Sleep(100 * time.Millisecond)
 				testkit.Check(t, g.Check(&a.Validity, 0))
