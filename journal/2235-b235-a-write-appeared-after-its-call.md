@@ -18,7 +18,7 @@ Two simpler ways were rejected. If every read waited for all that is queued, eac
 
 `TestARowDoesNotChangeAfterItsWriteHasReturned`: puts, deletes and appends, cancelled and timed out, read by a get and a count.
 
-`TestNoVersionComesBackWhenADeleteOutlivesItsCaller` needed a read of such a row to be answered before the disks came back, which is this bug. It now lets them come back a second after that read has begun, and requires the same versions.
+`TestNoVersionComesBackWhenADeleteOutlivesItsCaller` needed a read of such a row to be answered before the disks came back, which is this bug. A first replacement let the read wait. A second reader showed that it no longer failed without the guard that it tests. It now sends its delete without terms, and is otherwise as it was.
 
 ## Cost
 

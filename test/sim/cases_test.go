@@ -12,9 +12,14 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/lsm/compaction"
+	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/block/blocktest"
+	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -386,21 +391,22 @@ func TestNoVersionComesBackWhenADeleteOutlivesItsCaller(t *testing.T) {
 			}
 			return found
 		}
+		at := st.rows(name)[0].Location
+		deletion := cell.Deletion(row, []byte("f"), nil, int64(newer), int64(newer)+1)
+		request := &wire.WriteRequest{Table: at.Table, Cells: blocktest.Block([]cell.Cell{deletion}).Encode(nil, block.Fast)}
 
 		var resume []func()
 		for _, n := range st.stores {
 			resume = append(resume, n.Disk().Stall())
 		}
-		if err := table.Apply(st.within(200*time.Millisecond), row, tern.DeleteVersions("f", nil, newer, newer+1)); !errors.Is(err, tern.ErrUnknown) {
+		// It is sent without terms, as the first clients did. With them, the read below would wait for it.
+		if _, err := wire.Write.Call(st.within(200*time.Millisecond), st.pool, at.Owner.Addr, request); !errs.Is(err, errs.Unknown) {
 			t.Errorf("a delete that could not be synced gave %v", err)
 		}
 		time.Sleep(4 * time.Second)
-		// A read of the row waits for the delete. One of its neighbour lets the tablet's horizon pass the older version meanwhile.
-		_, err := table.Get(st.within(time.Second), []byte("b"))
-		st.must(err)
-		time.AfterFunc(time.Second, all(resume...))
 		before := versions()
-		time.Sleep(5 * time.Second)
+		all(resume...)()
+		time.Sleep(4 * time.Second)
 		if after := versions(); !slices.Equal(after, []tern.Timestamp{older}) || !slices.Contains(before, older) {
 			t.Errorf("the versions were %v before the delete of %v landed, and %v after", before, newer, after)
 		}
