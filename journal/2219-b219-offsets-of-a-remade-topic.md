@@ -13,6 +13,8 @@ Kafka keeps offsets by a topic's name. The bridge committed those of its held ba
 Each commit names the topic's ID in its metadata, and an offset with another ID is ignored. The bridge now makes its own commits, which it also needs for [its fence](2221-b221-a-woken-bridge.md).
 A record in the cluster was considered. The metadata needs no rights, and changes atomically with the offset.
 
+An independent test of the fix deleted one of two topics, and the look-up of their IDs failed for both. A topic that is gone no longer holds up the others.
+
 ## Test
 
 `ingest.TestBugATopicThatIsMadeAgainOrGrowsIsReadWhole`.

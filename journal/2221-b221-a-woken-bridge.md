@@ -17,6 +17,8 @@ That is a table and not a key in etcd, since [standbys](2225-b225-a-standby-that
 
 The free-running lanes and the stage that settled their batches became rounds, since a round can be begun again as a whole.
 
+An independent test of the fix lifted a table's size limit, and the table of sessions kept it. The master now changes both.
+
 ## Test
 
 `ingest.TestBugAWokenBridgeUndoesNoCorrection`, and `ingest.TestBugAServerRefusesTheWriteOfABridgeThatHasJustBeenReplaced` for the moment that no check in a bridge covers. `test/promises` now also has a bridge with no standby to hide its losses (K81).

@@ -13,6 +13,8 @@ The bridge wrote a retained message as if it were the latest.
 It is written with the new call `put-if-absent`, cell by cell, as if it had come before all others. A conditional write would have needed the right to read.
 One that comes for a new filter, though the session has had its topic under an old one, is passed over, so it does not undo a delete either.
 
+An independent test of the fix found that a retained correction vanished in silence. One that differs from the table is now set aside, if the token may read.
+
 ## Test
 
 `ingest.TestBugARetainedMessageUndoesNothing`.

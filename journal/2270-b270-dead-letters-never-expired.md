@@ -12,6 +12,8 @@ That table was made with no age limit.
 
 It is made with the family's rule, if that limits age. A letter's age counts from its arrival.
 
+An independent test of the fix removed the family's limit, and letters went on expiring. A running bridge now lengthens their limit too (`ingest.TestLettersStayOnceTheReadingsHaveNoAgeLimit`).
+
 ## Test
 
 `ingest.TestBugExpiredMessagesStopNoBridgeAndDoNotStay`.

@@ -14,6 +14,8 @@ A session leaves [a trail](../docs/design/bridges.md#a-broker-that-goes-back), a
 
 The trail goes by an epoch, which ends when the broker loses the session. A standby's notes now do too: by name, they could make a new session pass over a message that was sent again.
 
+An independent test of the fix found that a namesake's new session at another broker ended the epoch, so there is now one for each address. Bad messages of an old queue renewed their letters, and so won in a replay. They are now passed over. And a replay of an old queue's letters put deleted readings back, so it now needs `--overwrite`.
+
 ## Test
 
 `ingest.TestBugAKilledBrokersOldQueueUndoesNothing` and `ingest.TestASessionThatBeginsAnewPassesOverNothing`.

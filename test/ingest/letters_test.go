@@ -47,3 +47,15 @@ func TestBugExpiredMessagesStopNoBridgeAndDoNotStay(t *testing.T) {
 		return letters == 0
 	})
 }
+
+func TestLettersStayOnceTheReadingsHaveNoAgeLimit(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newRig(t, local.Options{Servers: 1})
+	r.tern("table create readings r:age=1d").exits(0)
+	b := r.bridge("%s", mosquitto.command())
+	r.tern("table alter readings --set r:never").exits(0)
+	b.until("the letters have none either", func() bool {
+		letters, err := r.client.DescribeTable(t.Context(), deadLetters)
+		return err == nil && !letters.Families[0].Rule.CountsAge()
+	})
+}

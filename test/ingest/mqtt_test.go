@@ -75,6 +75,9 @@ func TestBugARetainedMessageUndoesNothing(t *testing.T) {
 	b.passes(publish)
 	testkit.Equal(t, "the drafts after a wider filter", r.having("draft"), 0)
 	r.bridge("%s", mosquitto.commandFor("--client-id b --topic fleet/#"+token)).passes(publish)
+	b = r.bridge("%s", mosquitto.commandFor("--client-id c --topic fleet/#"))
+	b.until("a bridge that may read has settled all", func() bool { return b.written()+int(b.metric(`tern_ingest_set_aside_total{reason="bad"}`)) == 25 })
+	testkit.Equal(t, "those that differ, and are set aside", b.metric(`tern_ingest_set_aside_total{reason="bad"}`), 19)
 	testkit.Equal(t, "the corrections after a new session", r.having("final"), 19)
 }
 
@@ -122,6 +125,10 @@ func TestAWriterGetsTheTableOfSessionsAndNoMore(t *testing.T) {
 	if len(made.Families) != 2 || made.MaxBytes != 1<<30 {
 		t.Errorf("the writer has made %+v", made)
 	}
+	r.tern("table alter readings --max-bytes 2GiB").exits(0)
+	made, err = r.client.DescribeTable(t.Context(), made.Name)
+	testkit.Check(t, err)
+	testkit.Equal(t, "the limit after its table's has changed", made.MaxBytes, 2<<30)
 	r.tern("scan readings.mqtt-sessions%s", token).exits(0)
 	for _, command := range []string{
 		"scan readings", "table create other.mqtt-sessions r", "table create readings.mqtt-sessions.mqtt-sessions r", "table alter readings.mqtt-sessions --add more",
@@ -160,12 +167,17 @@ func TestBugAKilledBrokersOldQueueUndoesNothing(t *testing.T) {
 	b := r.bridge("%s", mosquitto.command())
 	r.send(mosquitto.publisher(), "truck", devices, "final")
 	b.until("all is written", func() bool { return b.written() == 2*devices })
+	r.bridge("%s", startMosquitto(t, "", "").command()) // A new session of the same name.
+	b.stop()
+	b = r.bridge("%s", mosquitto.command())
 	mosquitto.Kill()
 	mosquitto.restart()
 	r.send(mosquitto.publisher(), "last", 1, "last")
 	b.until("the bridge has caught up", func() bool { return r.having("last") == 1 })
 	b.stop()
 	testkit.Equal(t, "the corrections", r.having("final"), devices)
+	r.tern("delete readings truck0" + nineInKey).exits(0)
+	r.tern("ingest replay readings --key {device}#{time}").exits(1, "Wrote 0 messages")
 }
 
 // B327.
@@ -181,4 +193,20 @@ func TestBugABridgeWritesToNoLaterTableOfTheSameName(t *testing.T) {
 		t.Fatal("it has written to the new table")
 	}
 	b.exits(1, "was dropped")
+}
+
+// The first bridge's backlog is from before the standby's session, so the standby has notes of messages that it never gets.
+func TestANewStandbyWritesAValueThatReturns(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	start, publish := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command(), name) }, mosquitto.publisher()
+	start("first").stop()
+	r.send(publish, "truck", 10, "on")
+	r.send(publish, "truck", 10, "off")
+	standby, first := start("standby"), start("first")
+	first.until("the backlog is written", func() bool { return first.written() == 20 })
+	first.stop()
+	r.send(publish, "truck", 10, "on")
+	standby.until("the standby has settled all", func() bool { return standby.written() == 10 })
+	testkit.Equal(t, "the rows with the last value", r.having("on"), 10)
 }

@@ -127,6 +127,7 @@ type Bridge struct {
 	// Only the round under way uses these.
 	lanes      [lanes]lane
 	fences     fences
+	gathered   bool           // It has waited for further messages.
 	badRun     int            // How many of the last messages to be acknowledged were bad.
 	lastLetter tern.Timestamp // That of the latest dead letter.
 
@@ -162,6 +163,9 @@ func (b *Bridge) Layout() string {
 // Run writes what arrives until ctx ends, and then returns nil. What it has not acknowledged by then stays with the broker.
 // Call PrepareDeadLetters first.
 func (b *Bridge) Run(ctx context.Context, from Subscription) error {
+	following, stop := context.WithCancel(ctx)
+	defer stop()
+	go b.followRule(following)
 	return b.pump(ctx, from, func(ctx context.Context, r round) error { return b.writeRound(ctx, from, r) })
 }
 
@@ -246,7 +250,13 @@ func (b *Bridge) settle(ctx context.Context, decoded <-chan *flight, write func(
 			r = append(r, <-decoded)
 		}
 		b.lag.await(first.received)
-		if err := write(ctx, r); err != nil {
+		b.gathered = false
+		err := write(ctx, r)
+		if errors.Is(err, errGather) {
+			r, b.gathered = r.gather(decoded), true
+			err = write(ctx, r)
+		}
+		if err != nil {
 			return err
 		}
 		for _, f := range r {

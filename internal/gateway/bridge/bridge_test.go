@@ -150,3 +150,11 @@ func TestAMessageWithMoreFieldsThanAWriteHoldsIsNotDecodedWhole(t *testing.T) {
 		t.Errorf("it has %d columns, and the reason %v", len(f.columns), f.why[0])
 	}
 }
+
+func TestLettersOfOnePartitionWhoseOffsetsGoBackAreNotOrdered(t *testing.T) {
+	letter := func(key string) *Message { return &Message{Time: time.Now(), letter: []byte(key)} }
+	earlier := letter("fleet/0/000000000050#ab")
+	for key, want := range map[string]bool{"fleet/0/000000000051#00": true, "corrections/0/000000000000#00": true, "fleet/0/000000000001#ff": false} {
+		testkit.Equal(t, key, letter(key).follows(earlier), want)
+	}
+}

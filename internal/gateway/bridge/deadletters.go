@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"time"
 
@@ -28,19 +27,9 @@ var (
 
 // PrepareDeadLetters makes their table if need be, and sees that the bridge may write to it.
 func (b *Bridge) PrepareDeadLetters(ctx context.Context) error {
-	// A letter's age counts from its arrival, so under the family's age limit it outlasts the reading that it would have been.
-	rule := tern.Rule{MaxVersions: 1}
-	if limitsAge(b.rule) {
-		rule = b.rule
-	}
-	table, err := b.prepareTable(ctx, tern.Schema{Name: b.DeadLetters, Families: []tern.Family{{Name: letterFamily, Rule: rule}}})
-	for _, f := range table.Families {
-		if f.Name == letterFamily && !f.Rule.Equal(rule) && (limitsAge(f.Rule) || limitsAge(rule)) {
-			b.Log.Warn("dead letters do not expire as the readings do: 'tern table alter' changes their rule",
-				"table", b.DeadLetters, "letters", f.Rule, "readings", b.rule)
-		}
-	}
+	table, err := b.prepareTable(ctx, tern.Schema{Name: b.DeadLetters, Families: []tern.Family{{Name: letterFamily, Rule: ruleForLetters(b.rule)}}})
 	if err == nil {
+		b.warnOfRules(ruleOf(table, letterFamily), b.rule)
 		var probe tern.Batch
 		probe.Add([]byte("#"), tern.DeleteFamily(letterFamily)) // No letter has this key.
 		err = b.writeAll(ctx, b.DeadLetters, &probe)
@@ -53,8 +42,6 @@ func (b *Bridge) PrepareDeadLetters(ctx context.Context) error {
 	}
 	return nil
 }
-
-func limitsAge(r tern.Rule) bool { return r.Expired(0, math.MinInt64, 0) }
 
 // prepareTable makes a table of the bridge's own, if need be.
 func (b *Bridge) prepareTable(ctx context.Context, want tern.Schema) (tern.Schema, error) {
@@ -88,7 +75,7 @@ func (b *Bridge) setAside(ctx context.Context, r round) (badRun int, _ error) {
 			continue
 		case errors.Is(why, errLeft):
 			continue
-		case errors.Is(why, errExpired) || errors.Is(why, errUnwanted) || errors.Is(why, errOldQueue) || len(m.Value) == 0:
+		case errors.Is(why, errExpired) || errors.Is(why, errUnwanted) || errors.Is(why, errOldQueue) || errors.Is(why, errTaken) || len(m.Value) == 0:
 			// These say nothing against the mapping.
 		default:
 			if badRun++; badRun == b.MaxBad {
@@ -155,6 +142,7 @@ func messageOf(letter tern.Row) Message {
 	m := Message{Topic: string(get(topicColumn)), Value: get(valueColumn), Key: get(keyColumn), letter: letter.Key}
 	m.Time, _ = time.Parse(time.RFC3339, string(get(timeColumn))) // Zero if there is none.
 	m.Filtered = string(get(reasonColumn)) == errUnwanted.Error()
+	m.repeat = string(get(reasonColumn)) == errOldQueue.Error()
 	// A person may have mended the value since.
 	topic := slices.IndexFunc(letter.Cells, func(c tern.Cell) bool { return slices.Equal(c.Qualifier, topicColumn) })
 	m.setAside = letter.Cells[max(topic, 0)].Timestamp

@@ -51,10 +51,16 @@ func (b *Bridge) putRows(ctx context.Context, r round) error {
 }
 
 // fillRow writes those cells of a message's row that the table lacks, as if it had come before all others.
+// It may be newer all the same, so it is bad if it differs from them, as far as the token may find out.
 func (b *Bridge) fillRow(ctx context.Context, s slot) error {
 	err := b.persist(ctx, func() error {
 		return b.Client.Table(b.Table).PutIfAbsent(ctx, s.row().Key, b.appendPuts(nil, s.row())...)
 	})
+	if err == nil {
+		if err = b.persist(ctx, func() error { return b.compare(ctx, s.row()) }); errors.Is(err, tern.ErrDenied) {
+			return nil
+		}
+	}
 	if errors.Is(err, tern.ErrInvalid) {
 		s.why[s.index], err = err, nil
 	}

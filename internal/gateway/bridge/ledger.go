@@ -26,6 +26,7 @@ type account struct {
 	// ahead has, by a session's epoch, the hashes of the last messages to have been written, as far as that session has yet to reach them.
 	ahead   map[string][][]byte
 	written bool // By this round.
+	doubted bool // The session's notes are not of its own messages.
 }
 
 // pass reports whether a session's next message has been written. If not, it notes that for the peers that get it too.
@@ -52,7 +53,10 @@ func (s *Session) share(ctx context.Context, peers peers, r round, write func() 
 		m.done[m.index] = m.message().repeat
 	}
 	if len(peers.others) == 0 {
-		return write()
+		if err := write(); err != nil {
+			return err
+		}
+		return s.remember(ctx, r)
 	}
 	type item struct {
 		slot
@@ -77,14 +81,33 @@ func (s *Session) share(ctx context.Context, peers peers, r round, write func() 
 	for _, i := range items {
 		i.done[i.index] = i.account.pass(peers, i.message().Topic, i.hash)
 	}
-	before, after := changesTo(peers, accounts)
+	// Notes that are left over are of later messages. Those follow in a backlog. Otherwise the session
+	// will never get them, and what it has got may be a new message with an old value.
+	for _, i := range items {
+		if a := i.account; len(items) < backlogMessages && (len(a.ahead[peers.own]) > 0 || a.doubted) {
+			if !s.bridge.gathered {
+				return errGather
+			}
+			a.ahead[peers.own], a.doubted = nil, true
+			i.done[i.index] = a.pass(peers, i.message().Topic, i.hash)
+		}
+	}
+	before, after, used := changesTo(peers, accounts)
 	if err := s.bridge.writeAll(ctx, s.table, before); err != nil {
 		return err
 	}
 	if err := write(); err != nil {
 		return err
 	}
-	return s.bridge.writeAll(ctx, s.table, after)
+	if err := s.bridge.writeAll(ctx, s.table, after); err != nil {
+		return err
+	}
+	if err := s.remember(ctx, r); err != nil {
+		return err
+	}
+	// Only now, since the trail must stand in for these notes if the messages come again. A failure must not repeat the round without them.
+	_ = s.bridge.writeAll(ctx, s.table, used)
+	return nil
 }
 
 // hashes returns the key of a message's account, and its hash there. A message with no row has an account of its own.
@@ -126,21 +149,23 @@ func (s *Session) load(ctx context.Context, accounts map[string]*account) error 
 	return nil
 }
 
-// changesTo returns what to store before the messages are written, and what after. The first forgets what is about to be written over,
-// in case the bridge gets no further. It also shuts out the late notes of a peer whose turn was ended.
-func changesTo(peers peers, accounts map[string]*account) (before, after *tern.Batch) {
-	before, after = new(tern.Batch), new(tern.Batch)
+// changesTo returns what to store before the messages are written, what after, and what only uses notes up. The first forgets what is
+// about to be written over, in case the bridge gets no further. It also shuts out the late notes of a peer whose turn was ended.
+func changesTo(peers peers, accounts map[string]*account) (before, after, used *tern.Batch) {
+	before, after, used = new(tern.Batch), new(tern.Batch), new(tern.Batch)
 	for key, a := range accounts {
+		to := used
 		if a.written {
+			to = after
 			before.Add([]byte(key), tern.DeleteColumn(wire.RecentFamily, []byte(peers.own)))
 		}
 		mutations := []tern.Mutation{tern.DeleteRow()}
 		for name, hashes := range a.ahead {
-			if len(hashes) > 0 && (name == peers.own || peers.others[name] != nil) {
+			if len(hashes) > 0 {
 				mutations = append(mutations, tern.Put(wire.RecentFamily, []byte(name), tern.ServerTime, slices.Concat(hashes...)))
 			}
 		}
-		after.Add([]byte(key), mutations...)
+		to.Add([]byte(key), mutations...)
 	}
-	return before, after
+	return before, after, used
 }

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -30,8 +31,9 @@ type entry struct {
 	// Granted are the filters of the last subscription that the broker has confirmed, and Former all others that the session may have had.
 	Granted filters `json:"granted,omitempty"`
 	Former  filters `json:"former,omitempty"`
-	// Epoch is random, and new whenever the broker begins the session anew. What is kept for the session goes by it.
-	Epoch string `json:"epoch"`
+	// Epochs are by the broker's address, since sessions at several may have one name. Each is random, and
+	// new whenever the broker begins the session anew. What is kept for the session goes by it.
+	Epochs map[string]string `json:"epochs"`
 	// Holder is random. A bridge changes it after each connection to the broker, before it writes any message of that.
 	Holder string `json:"holder"`
 	// Turn, unless it is empty, is random, and says that the session's peers are to wait.
@@ -45,6 +47,22 @@ type entry struct {
 func (e entry) overlaps(other entry) bool {
 	return e.Mapping == other.Mapping && slices.ContainsFunc(other.Filters, e.Filters.match)
 }
+
+// epochsWith returns the epochs once a bridge has connected at an address. It has a new one if the broker has begun the session anew.
+// A session that is resumed at a new address is taken to be the last holder's.
+func (e entry) epochsWith(broker, begun string) map[string]string {
+	epoch := cmp.Or(begun, e.Epochs[broker], e.Epochs[e.Broker], newEpoch())
+	epochs := map[string]string{broker: epoch}
+	for other, its := range e.Epochs {
+		if epochs[other] = its; its == e.Epochs[broker] {
+			epochs[other] = epoch
+		}
+	}
+	return epochs
+}
+
+// newEpoch has 60 random bits.
+func newEpoch() string { return rand.Text()[:12] }
 
 // read waits while the cluster is down.
 func (s *Session) read(ctx context.Context) (*record, error) {

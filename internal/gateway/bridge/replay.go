@@ -43,12 +43,14 @@ type indexed struct {
 	bytes   int
 }
 
-// order returns when a letter arrived, or zero for one of Kafka's, whose keys are in the order of their partitions.
-func (m *Message) order() tern.Timestamp {
-	if !m.Time.IsZero() {
-		return 0
+// follows reports whether a letter is surely later than one that a replay takes before it. Those of one
+// partition have keys in the order of their offsets, unless the topic has been made again.
+func (m *Message) follows(earlier *Message) bool {
+	if m.Time.IsZero() {
+		return m.setAside > earlier.setAside
 	}
-	return m.setAside
+	partition := m.letter[:bytes.LastIndexByte(m.letter, '/')+1]
+	return !bytes.HasPrefix(earlier.letter, partition) || bytes.Compare(m.letter, earlier.letter) > 0
 }
 
 func (a indexed) compare(b indexed) int {
@@ -81,7 +83,7 @@ func (b *Bridge) indexLetters(ctx context.Context, first uint64) (index []indexe
 			return nil, 0, err
 		}
 		m := messageOf(letter)
-		i := indexed{reading: maphash.Bytes(hashSeed, m.letter), arrived: m.order(), key: bytes.Clone(m.letter), bytes: len(m.Value) + messageOverheadBytes}
+		i := indexed{reading: maphash.Bytes(hashSeed, m.letter), arrived: m.setAside, key: bytes.Clone(m.letter), bytes: len(m.Value) + messageOverheadBytes}
 		if row, err := d.rowOf(&m, b.Topics); err == nil {
 			i.reading = maphash.Comparable(hashSeed, readingOf(&row))
 		}
@@ -125,7 +127,9 @@ func (b *Bridge) replay(ctx context.Context, index []indexed, overwrite bool) er
 	}
 	r, readings := round(slices.Collect(b.flights(a))), map[reading][]slot{}
 	for s := range r.slots {
-		if s.isDue() {
+		if s.message().repeat && !overwrite { // Its reading may have been deleted since.
+			s.why[s.index] = errOldQueue
+		} else if s.isDue() {
 			readings[readingOf(s.row())] = append(readings[readingOf(s.row())], s)
 		}
 	}
@@ -151,16 +155,15 @@ func (b *Bridge) replay(ctx context.Context, index []indexed, overwrite bool) er
 // merge returns what the letters for one reading leave, if they are written in order.
 func merge(letters []slot) (mapping.Row, error) {
 	type winner struct {
-		value   []byte
-		arrived tern.Timestamp
+		value []byte
+		of    *Message
 	}
 	row, winners := mapping.Row{Key: letters[0].row().Key, Timestamp: letters[0].row().Timestamp}, map[string]winner{}
 	for _, s := range slices.Backward(letters) {
-		at := s.message().order()
 		for _, c := range s.row().Columns {
 			if w, found := winners[string(c.Name)]; !found {
-				winners[string(c.Name)], row.Columns = winner{c.Value, at}, append(row.Columns, c)
-			} else if at != 0 && at == w.arrived && !bytes.Equal(c.Value, w.value) {
+				winners[string(c.Name)], row.Columns = winner{c.Value, s.message()}, append(row.Columns, c)
+			} else if !w.of.follows(s.message()) && !bytes.Equal(c.Value, w.value) {
 				return row, errUnordered
 			}
 		}
@@ -177,7 +180,12 @@ func (b *Bridge) replayRow(ctx context.Context, row *mapping.Row, overwrite bool
 	if err := table.PutIfAbsent(ctx, row.Key, puts...); err != nil {
 		return err
 	}
-	stored, err := table.Get(ctx, row.Key, tern.Where(tern.Chain(tern.InFamily(b.family), tern.Between(row.Timestamp, row.Timestamp+1))))
+	return b.compare(ctx, row)
+}
+
+// compare fails with errTaken if the table has another value for one of a row's cells.
+func (b *Bridge) compare(ctx context.Context, row *mapping.Row) error {
+	stored, err := b.Client.Table(b.Table).Get(ctx, row.Key, tern.Where(tern.Chain(tern.InFamily(b.family), tern.Between(row.Timestamp, row.Timestamp+1))))
 	values := map[string][]byte{}
 	for _, c := range stored.Cells {
 		values[string(c.Qualifier)] = c.Value

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/client"
@@ -12,6 +13,31 @@ import (
 
 // round is the flights that are written together, in the order of their arrival.
 type round []*flight
+
+// A bridge that gets backlogMessages within gatherFor has a backlog.
+const (
+	backlogMessages = 2 * BatchMessages
+	gatherFor       = 250 * time.Millisecond
+)
+
+// errGather says that a round cannot be judged without the messages that follow it.
+var errGather = errors.New("the round needs the messages that follow it")
+
+// gather adds the flights that come soon, unless they amount to a backlog.
+func (r round) gather(decoded <-chan *flight) round {
+	for enough, messages := time.After(gatherFor), 0; messages < backlogMessages; {
+		select {
+		case f, more := <-decoded:
+			if !more {
+				return r
+			}
+			r, messages = append(r, f), messages+len(f.Messages)
+		case <-enough:
+			return r
+		}
+	}
+	return r
+}
 
 // slot is one message of a flight.
 type slot struct {
@@ -77,8 +103,8 @@ func (b *Bridge) writeRound(ctx context.Context, from Subscription, r round) err
 		})
 		if err == nil {
 			b.badRun = badRun
-			return b.session.remember(ctx, r)
-		} else if !errors.Is(err, ErrAgain) {
+		}
+		if !errors.Is(err, ErrAgain) {
 			return err
 		}
 	}

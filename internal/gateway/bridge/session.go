@@ -22,9 +22,6 @@ import (
 // signEvery is how often a bridge says in the record that it runs. It also bounds the calls that it can do without.
 const signEvery = 2 * time.Second
 
-// epochLength is in letters of 5 bits.
-const epochLength = 12
-
 // ErrReplaced ends a bridge that has a successor.
 var ErrReplaced = errors.New("another bridge has taken over the session: if both are to run, give each a --client-id of its own")
 
@@ -51,7 +48,7 @@ type Session struct {
 	mu               sync.Mutex // Guards the fields below.
 	current, claimed Connection // The latest, and the latest that has been claimed.
 	peers            peers      // As last read.
-	newEpoch         string     // For the next claim, if the broker has begun the session anew.
+	begun            string     // The epoch for the next claim, if the broker has begun the session anew.
 	turn             turn       // That of the round under way.
 
 	// Only rounds use these.
@@ -170,7 +167,7 @@ func (s *Session) Connected(ctx context.Context, c Connection, resumed bool) err
 	s.mu.Lock()
 	first := s.claimed == nil
 	if s.current = c; !resumed {
-		s.newEpoch = rand.Text()[:epochLength]
+		s.begun = newEpoch()
 	}
 	s.mu.Unlock()
 	if !first {
@@ -193,7 +190,7 @@ func (s *Session) claim(ctx context.Context) error {
 	}
 	defer s.judging.Release(1)
 	s.mu.Lock()
-	current, newEpoch := s.current, s.newEpoch
+	current, begun := s.current, s.begun
 	s.mu.Unlock()
 	holder, found := rand.Text(), peers{}
 	err := s.update(ctx, func(r *record) (map[string]entry, error) {
@@ -203,15 +200,15 @@ func (s *Session) claim(ctx context.Context) error {
 		} else if old.Holder != s.holder {
 			return nil, ErrReplaced
 		}
-		e.Epoch = cmp.Or(newEpoch, old.Epoch, holder[:epochLength])
+		e.Epochs = old.epochsWith(e.Broker, begun)
 		e.Holder, e.Granted = holder, slices.DeleteFunc(old.Granted, func(f string) bool { return !slices.Contains(e.Filters, f) })
 		return map[string]entry{s.Name: e}, nil
 	})
 	if err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.holder, s.claimed, s.peers = holder, current, found; s.newEpoch == newEpoch {
-			s.newEpoch = ""
+		if s.holder, s.claimed, s.peers = holder, current, found; s.begun == begun {
+			s.begun = ""
 		}
 	}
 	return err

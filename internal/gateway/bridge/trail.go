@@ -23,7 +23,8 @@ import (
 // trailRows is how many are kept, one for each minute that had messages. By default mosquitto saves its queues every 30.
 const trailRows = 40
 
-var errOldQueue = errors.New("it has been written before, and may have been corrected since: the broker seems to have returned with an old queue")
+var errOldQueue = errors.New("it has been written before, and may have been corrected or deleted since: " +
+	"the broker seems to have returned with an old queue. Delete this letter, or replay with --overwrite")
 
 // Delivery is what MQTT says about one sending of a message.
 type Delivery struct {
@@ -85,8 +86,9 @@ func (s *Session) recall(ctx context.Context, r round) error {
 			continue
 		}
 		s.trail.retracing = s.trail.retracing && had[m.footprint()]
-		had[m.footprint()] = true // The round may have the end of one connection, and the start of the next.
-		if m.repeat = s.trail.retracing && m.Delivery.Resent; s.trail.retracing && !m.repeat && slot.row().Key != nil {
+		had[m.footprint()] = true                                                    // The round may have the end of one connection, and the start of the next.
+		m.repeat = s.trail.retracing && (m.Delivery.Resent || slot.row().Key == nil) // A bad one has its letter, which must keep its place.
+		if s.trail.retracing && !m.repeat {
 			*slot.row(), slot.why[slot.index] = mapping.Row{}, errOldQueue
 		}
 	}

@@ -33,10 +33,12 @@ type turn struct {
 }
 
 func (s *Session) peersIn(r *record) peers {
-	found := peers{r.sessions[s.Name].Epoch, map[string]filters{}}
+	found := peers{r.sessions[s.Name].Epochs[s.own.Broker], map[string]filters{}}
 	for name, e := range r.sessions {
 		if _, recent := r.seen[name]; recent && name != s.Name && e.overlaps(s.own) {
-			found.others[e.Epoch] = e.Filters
+			for _, epoch := range e.Epochs { // Of several, one at this very broker is the one.
+				found.others[cmp.Or(e.Epochs[s.own.Broker], epoch)] = e.Filters
+			}
 		}
 	}
 	return found
@@ -116,7 +118,7 @@ func (w *waiter) advance(r *record) (map[string]entry, error) {
 		if ahead == "" && name != w.Name && (!inLine || !w.met[e.Wants].IsZero()) {
 			ahead = e.Wants
 		}
-		if ahead == "" || w.want.peers.others[e.Epoch] == nil && name != w.Name {
+		if ahead == "" || !e.overlaps(w.own) && name != w.Name {
 			continue
 		}
 		w.met[ahead] = cmp.Or(w.met[ahead], time.Now())

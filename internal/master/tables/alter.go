@@ -57,7 +57,7 @@ func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableReques
 	if _, err := t.AsLeader.PutTable(ctx, altered); err != nil { // The change is in force all the same.
 		t.settleDue.Raise()
 	}
-	return &altered.Table, nil
+	return &altered.Table, t.limitSessions(ctx, request)
 }
 
 // checkGrowth holds a table whose families grow to the limit of a new one.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -25,4 +26,19 @@ func (t *Manager) asAllowed(ctx context.Context, request *wire.CreateTableReques
 	fixed := wire.SessionsTable(name, of.MaxBytes)
 	fixed.Carrier = request.Carrier
 	return fixed, nil
+}
+
+// limitSessions gives the table of MQTT sessions, if there is one, the size limit that a request has set for its table.
+func (t *Manager) limitSessions(ctx context.Context, request *wire.AlterTableRequest) error {
+	if request.MaxBytes == nil {
+		return nil
+	}
+	sessions, err := t.Registry.Table(ctx, request.Name+access.SessionsSuffix)
+	if err == nil {
+		_, err = t.AlterTable(ctx, &wire.AlterTableRequest{Name: sessions.Name, ID: sessions.ID, Version: sessions.Version, MaxBytes: request.MaxBytes})
+	}
+	if errs.Is(err, errs.NotFound) || errs.Is(err, errs.Invalid) { // Its name would be too long.
+		return nil
+	}
+	return lead.Halfway(err)
 }

@@ -43,7 +43,7 @@ func differs(metadata, field, value string) bool {
 func (m *member) isForeign(topic, metadata string) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return differs(metadata, topicIDField, m.topicIDs[topic].String())
+	return differs(metadata, topicIDField, cmp.Or(m.topicIDs[topic].String(), "deleted"))
 }
 
 // noteID retires the member if it has known the topic by another ID.
@@ -74,7 +74,10 @@ func (m *member) checkTopics(ctx context.Context, topics []string) error {
 		return err
 	}
 	for _, topic := range answer.Topics {
-		if err = cmp.Or(err, kerr.ErrorForCode(topic.ErrorCode)); topic.Topic != nil {
+		if topic.ErrorCode != 0 && (err == nil || errors.Is(err, kerr.UnknownTopicOrPartition)) { // The others say more.
+			err = kerr.ErrorForCode(topic.ErrorCode)
+		}
+		if topic.Topic != nil {
 			m.noteID(*topic.Topic, topic.TopicID)
 		}
 	}
@@ -87,7 +90,7 @@ func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.Offs
 	for _, topic := range fetched.Topics {
 		topics = append(topics, topic.Topic)
 	}
-	if err := m.checkTopics(ctx, topics); err != nil {
+	if err := m.checkTopics(ctx, topics); err != nil && !errors.Is(err, kerr.UnknownTopicOrPartition) {
 		return err
 	}
 	memberID, _ := m.client.GroupMetadata()

@@ -120,7 +120,7 @@ func (c *conn) Write(p []byte) (int, error) {
 // serve makes a connection, and returns why it ended.
 func (s *Source) serve(ctx context.Context) error {
 	if s.Session != nil {
-		if err := s.BeforeConnecting(ctx); err != nil {
+		if err := s.inCluster(func() error { return s.BeforeConnecting(ctx) }); err != nil {
 			return lasting{err}
 		}
 	}
@@ -207,7 +207,7 @@ func (s *Source) takeUp(ctx context.Context, c *conn, resumed bool) error {
 		_, _ = io.Copy(io.Discard, c.in)
 		return lasting{err}
 	}
-	err := s.Connected(ctx, c, resumed)
+	err := s.inCluster(func() error { return s.Connected(ctx, c, resumed) })
 	if err != nil && !errors.Is(err, bridge.ErrAgain) {
 		return lasting{err}
 	}

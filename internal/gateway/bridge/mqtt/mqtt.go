@@ -52,6 +52,7 @@ type Source struct {
 	wasSubscribed bool
 	up            atomic.Bool
 	running       sync.WaitGroup
+	awaitsCluster atomic.Bool
 	lastFailure   atomic.Pointer[error]
 
 	errorLog, qosLog rate.Sometimes
@@ -78,9 +79,19 @@ func Open(ctx context.Context, o Options) (*Source, error) {
 	case <-ctx.Done():
 	case <-time.After(bridge.StartTimeout):
 	}
-	s.Close()
+	blameless := s.awaitsCluster.Load()
+	if s.Close(); blameless {
+		return nil, errors.New("cannot record the bridge's session: the cluster does not answer")
+	}
 	why := errors.New("it does not answer")
 	return nil, fmt.Errorf("cannot use the MQTT broker at %s: %w", o.Addr, *cmp.Or(s.lastFailure.Load(), &why))
+}
+
+// inCluster makes a call that waits for the cluster, and not for the broker.
+func (s *Source) inCluster(call func() error) error {
+	s.awaitsCluster.Store(true)
+	defer s.awaitsCluster.Store(false)
+	return call()
 }
 
 func (s *Source) stayConnected(ctx context.Context) {
