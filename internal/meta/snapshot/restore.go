@@ -127,6 +127,16 @@ func (s savedRecords) continues(folder timeline.Ended) bool {
 	return slices.ContainsFunc(same, func(e timeline.Ended) bool { return folder.Last <= e.Last })
 }
 
+// wentOnWithout reports whether nothing that a folder has beyond the records was acknowledged, as when its master died with a change
+// that no other had. A vote that accepted no loss has then ended the folder's timeline, and no voter has seen more of that one.
+func (s savedRecords) wentOnWithout(folder timeline.Ended, votes []timeline.Vote) bool {
+	return slices.ContainsFunc(s.History.Past, func(e timeline.Ended) bool {
+		sawMore := func(v timeline.Vote) bool { return v.Seen.Timeline == e.ID && v.Seen.Stamp > e.Last }
+		succeeded := s.History.State == timeline.Confirmed || e != s.History.Past[len(s.History.Past)-1]
+		return e.ID == folder.ID && succeeded && e.Generation >= s.History.Overruled.Generation && !slices.ContainsFunc(votes, sawMore)
+	})
+}
+
 // covers reports whether the records have all that another copy has.
 func (s savedRecords) covers(other savedRecords) bool {
 	list := other.timelines()
@@ -182,7 +192,11 @@ func (s savedRecords) overlooked(copies []savedRecords) bool {
 // chooseCopy returns the copy to go on from, if any continues the folder. So where histories differ, the person's choice of
 // folder decides. Beyond the folder most failure domains do: a node may have followed a master that was replaced, or a copy of the cluster.
 func chooseCopy(folder timeline.Ended, copies []savedRecords, voters []timeline.Voter, votes []timeline.Vote) (_ savedRecords, found bool) {
-	copies = slices.DeleteFunc(slices.Clone(copies), func(s savedRecords) bool { return !s.continues(folder) })
+	fits := func(s savedRecords) bool { return s.continues(folder) }
+	if !slices.ContainsFunc(copies, fits) {
+		fits = func(s savedRecords) bool { return s.wentOnWithout(folder, votes) }
+	}
+	copies = slices.DeleteFunc(slices.Clone(copies), func(s savedRecords) bool { return !fits(s) })
 	copies = slices.DeleteFunc(slices.Clone(copies), func(s savedRecords) bool { return s.overlooked(copies) })
 	if len(copies) == 0 {
 		return savedRecords{}, false

@@ -262,6 +262,22 @@ func TestBugRecordsThatHaveGoneBackAreSaved(t *testing.T) {
 	})
 }
 
+// B362: the folder has revision 41, and the other masters went on from 40.
+func TestBugAChangeThatWasNeverCommittedVoidsTheCopies(t *testing.T) {
+	for _, c := range []struct {
+		stamp     int64
+		overruled uint64
+		taken     bool
+	}{{40, 0, true}, {42, 0, false}, {40, 1, false}} {
+		history := timeline.History{Current: 2, State: timeline.Confirmed, Past: []timeline.Ended{{ID: 1, Last: 40}}}
+		history.Overruled.Generation = c.overruled
+		votes := []timeline.Vote{{Node: "b", Seen: timeline.Position{Timeline: 1, Stamp: c.stamp}}}
+		if _, taken := chooseCopy(timeline.Ended{ID: 1, Last: 41}, []savedRecords{{Node: "a", History: history}}, nil, votes); taken != c.taken {
+			t.Errorf("%+v: the copy is taken: %t", c, taken)
+		}
+	}
+}
+
 // proposeALoss founds a cluster with one table, and begins its recovery.
 func proposeALoss(ctx context.Context, r *registry.Registry) registry.Identity {
 	check(r.Found(ctx, "CLUSTER"))
