@@ -157,6 +157,9 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		m.stop(false)
 		err = m.start(ctx, c, cfg, how)
 	}
+	if err != nil && added && strings.Contains(err.Error(), "error validating peerURLs") { // The members have changed since it was added.
+		return nil, errLeftOut
+	}
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
