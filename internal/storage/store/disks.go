@@ -38,7 +38,8 @@ func (s *store) recognizeDisk(ctx context.Context, before registry.Store, counte
 	i := slices.IndexFunc(known, func(d registry.KnownDisk) bool { return d.Disk == s.self.Disk })
 	s.self.IntactSince = s.self.Run
 	switch {
-	case len(known) == 0:
+	case len(known) == 0: // A first disk has lost nothing, not even of a log that began before the node joined.
+		s.self.IntactSince = 0
 	case i < 0:
 		s.Log.Warn("this storage node has lost its folder; its files will be copied back from the others. " +
 			"If its disk is only not mounted, stop the node, mount the disk and start it again")

@@ -401,3 +401,14 @@ func (f *fixture) sealFromOldRecords() {
 	}
 	f.seal()
 }
+
+// B301. A recovery compares this with a log's writer, which may be older than the node.
+func TestBugAFirstDiskCountsAsWipedForEarlierWriters(t *testing.T) {
+	f := start(t, 3, 16<<10)
+	f.write(1)
+	stores, err := f.Registry.Stores(f.ctx)
+	f.must(err)
+	if len(stores) != 3 || slices.ContainsFunc(stores, func(s registry.Store) bool { return s.IntactSince != 0 }) {
+		t.Errorf("no disk has been found empty or old, and the records are %+v", stores)
+	}
+}
