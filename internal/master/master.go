@@ -110,15 +110,16 @@ type Config struct {
 // master is what outlives a term.
 type master struct {
 	Config
-	files   *files.Client
-	catalog *catalog.Client
-	late    *late.Guard
-	leading atomic.Pointer[leader]
-	events  event.Log
-	hold    clustertime.Hold
-	doubt   atomic.Pointer[error] // Nil, or why the storage nodes did not vouch for the timeline when last asked.
-	notedIn timeline.ID           // The timeline in which Place was last recorded. Only notePlace uses it.
-	blindAt time.Time             // When it last resigned with errBlind. It changes only between terms.
+	files    *files.Client
+	catalog  *catalog.Client
+	late     *late.Guard
+	leading  atomic.Pointer[leader]
+	events   event.Log
+	hold     clustertime.Hold
+	heedless upgrade.Heedless
+	doubt    atomic.Pointer[error] // Nil, or why the storage nodes did not vouch for the timeline when last asked.
+	notedIn  timeline.ID           // The timeline in which Place was last recorded. Only notePlace uses it.
+	blindAt  time.Time             // When it last resigned with errBlind. It changes only between terms.
 }
 
 // leader is a master during one term.
@@ -298,6 +299,11 @@ func (m *master) stand(ctx context.Context) error {
 	if !m.blindAt.IsZero() && time.Since(m.blindAt) < blindFor {
 		wait = standAside
 	}
+	others, err := m.Registry.Masters(ctx)
+	if err != nil {
+		return err
+	}
+	m.heedless.Note(others)
 	term, err := m.Registry.CampaignLate(ctx, lease, m.Name, m.Addr, wait)
 	if err != nil {
 		return err
@@ -316,7 +322,7 @@ func (m *master) stand(ctx context.Context) error {
 	if err := l.readSettings(ctx); err != nil {
 		return err
 	}
-	if l.upgrade, err = upgrade.Start(l.Term, m.Members, servers); err != nil {
+	if l.upgrade, err = upgrade.Start(l.Term, m.Members, &m.heedless, servers); err != nil {
 		return err
 	}
 	if l.time, err = clustertime.Start(l.Term, m.Name, m.Addr, m.Clock, servers, &m.hold); err != nil {

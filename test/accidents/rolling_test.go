@@ -210,3 +210,26 @@ func TestAStorageNodeOfVersion3ThatSleptThroughTheRollKeepsSoundCopies(t *testin
 	load.stop()
 	c.mustServe()
 }
+
+// B363. It would lead when it woke, and drop what it does not know from the records.
+func TestBugTheVersionRisesBesideAPausedMasterOfVersion3(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, testkit.EarlierProgram(t, testkit.Version3Commit))
+	startOutsideEtcd(c)
+	c.members = slices.Concat([]string{"master1"}, threeStores, []string{"server1"})
+	c.useMasters("master1")
+	c.flags["master1"] = []string{"--etcd", c.addr("master1", "--etcd-listen")}
+	c.start(c.members...)
+	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init") }))
+	c.launch("master2", c.flags["master1"]...)
+	mustSay(c, c.addr("master2", "--listen"), "status", "--json")
+
+	c.binary = currentBinary(t)
+	c.restart("master1")
+	mustSay(c, c.addr("master1", "--listen"), "status", "--json")
+	c.signal(syscall.SIGSTOP, "master2")
+	c.crash(c.members[1:]...)
+	c.mustServe()
+	c.wait(12 * time.Second)
+	mustSay(c, "stays at version 3", "status")
+}

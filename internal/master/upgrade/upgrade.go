@@ -26,16 +26,30 @@ const (
 // Monitor lasts for one term. It is safe for concurrent use.
 type Monitor struct {
 	*lead.Term
-	members kv.Members // Nil with an outside etcd.
-	servers *registry.Mirror[registry.Server]
+	members  kv.Members // Nil with an outside etcd.
+	servers  *registry.Mirror[registry.Server]
+	heedless *Heedless
 
 	passed int                      // How many checks in a row have found no old node.
 	old    atomic.Pointer[[]string] // The nodes that the last check found to be old.
 }
 
+// Heedless has the names of the masters of version 3 that this process has seen, and has not seen upgraded. Such a master does not look at the
+// cluster's version when it takes the lead, and an outside etcd has no record of one that is paused. The zero value is empty.
+type Heedless struct{ names []string }
+
+// Note is given the masters that run.
+func (h *Heedless) Note(masters []registry.Leader) {
+	for _, m := range masters {
+		if h.names = slices.DeleteFunc(h.names, func(name string) bool { return name == m.Name }); m.Version == registry.Oldest {
+			h.names = append(h.names, m.Name)
+		}
+	}
+}
+
 // Start returns once it has set the term's Version, and keeps that up to date.
-func Start(term *lead.Term, members kv.Members, servers *registry.Mirror[registry.Server]) (*Monitor, error) {
-	m := &Monitor{Term: term, members: members, servers: servers}
+func Start(term *lead.Term, members kv.Members, heedless *Heedless, servers *registry.Mirror[registry.Server]) (*Monitor, error) {
+	m := &Monitor{Term: term, members: members, heedless: heedless, servers: servers}
 	m.old.Store(new([]string))
 	version, err := m.Registry.ClusterVersion(m.Ctx)
 	if err != nil {
@@ -66,7 +80,8 @@ func (m *Monitor) check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	known := nodes{masters: masters, stores: stores, servers: m.servers.All()}
+	m.heedless.Note(masters)
+	known := nodes{members: m.heedless.names, masters: masters, stores: stores, servers: m.servers.All()}
 	if m.members != nil {
 		known.members = m.members.Names()
 	}
