@@ -157,9 +157,6 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 		m.stop(false)
 		err = m.start(ctx, c, cfg, how)
 	}
-	if err != nil && added && strings.Contains(err.Error(), "error validating peerURLs") { // The members have changed since it was added.
-		return nil, errLeftOut
-	}
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
@@ -218,6 +215,9 @@ func (m *Member) start(ctx context.Context, c MemberConfig, cfg *embed.Config, h
 	}
 	if m.etcd, err = embed.StartEtcd(cfg); err != nil {
 		m.ports.close()
+		if how.addedTo != "" && strings.Contains(err.Error(), "error validating peerURLs") { // The members have changed since it was added.
+			return errLeftOut
+		}
 		return err
 	}
 	for _, id := range how.gone {
