@@ -364,6 +364,7 @@ type course struct {
 	order               sequence
 	recent              versions
 	held                batch
+	awaited             tern.Timestamp // The latest time that has been waited for.
 }
 
 // writeChunks writes nothing until it has passed what the earlier run did, and found it unchanged.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -32,8 +34,8 @@ func (c *checkpoint) lastReservation() (last reservation) {
 	return last
 }
 
-// hold adds a chunk to the batch. A stream asks for just the timestamps that it uses, since two that took
-// all the time that passes would push each other ever further ahead. The spans of a named input begin with a millisecond, and double.
+// hold adds a chunk to the batch. It asks for just the timestamps that it uses, since other imports
+// must wait for those to pass. The spans of a named input are whole milliseconds.
 func (r *course) hold(c *chunk) {
 	b, saved, highest := &r.held, &r.saved, r.recent.highest
 	b.chunks, b.room = append(b.chunks, c), b.room+c.room
@@ -48,16 +50,18 @@ func (r *course) hold(c *chunk) {
 		from = max(from, tern.Timestamp(b.spans[n-1].From+b.spans[n-1].Micros))
 	}
 	for from <= highest {
-		micros := max(from-saved.Timestamp, 1000)
-		if r.Stream {
-			micros = highest + 1 - from
+		micros := highest + 1 - from
+		if !r.Stream {
+			micros = ceilMillisecond(micros)
 		}
 		micros = min(micros, wire.MaxReservedMicros)
 		b.spans, from = append(b.spans, tern.TimeSpan{From: int64(from), Micros: int64(micros)}), from+micros
 	}
 }
 
-// release empties the batch into the writers, once the progress file has its timestamps.
+func ceilMillisecond(t tern.Timestamp) tern.Timestamp { return (t + 999) / 1000 * 1000 }
+
+// release empties the batch into the writers, once the progress file has its timestamps and their time has come.
 func (r *course) release(ctx context.Context) error {
 	b, saved := &r.held, &r.saved
 	if last := saved.lastReservation(); len(b.spans) > 0 {
@@ -77,11 +81,24 @@ func (r *course) release(ctx context.Context) error {
 		}
 	}
 	for _, c := range b.chunks {
-		c.restamp(saved.Reserved)
+		if err := r.await(ctx, c.timestamp, c.restamp(saved.Reserved)); err != nil {
+			return err
+		}
 		r.writer.add(&c.entries, true)
 	}
 	*b = batch{}
 	return nil
+}
+
+// await returns once a put, which gets a whole millisecond, would be no older than highest.
+// It counts from the chunk's own timestamp at the earliest, so that a clock which is set back stalls nothing.
+func (r *course) await(ctx context.Context, own, highest tern.Timestamp) error {
+	if r.Timestamp != tern.ServerTime || highest <= max(own, r.awaited) {
+		return nil
+	}
+	now := max(tern.At(time.Now()), own, r.awaited)
+	r.awaited = ceilMillisecond(highest)
+	return backoff.Sleep(ctx, time.Duration(r.awaited-now)*time.Microsecond)
 }
 
 // addReservation also forgets those that lie before all of a stream's stamps.
@@ -96,15 +113,18 @@ func (c *checkpoint) addReservation(next reservation) {
 }
 
 // restamp gives the cells that have no timestamp the one that was chosen for their line, within its reservation if it has one.
-func (e *entries) restamp(reserved []reservation) {
+// It returns the highest that it gave.
+func (e *entries) restamp(reserved []reservation) (highest tern.Timestamp) {
 	for l := range e.good {
 		timestamp := l.chosen
 		if i := sort.Search(len(reserved), func(i int) bool { return reserved[i].Until > l.chosen }); i < len(reserved) {
 			timestamp += reserved[i].Shift
 		}
+		highest = max(highest, timestamp)
 		for i := 0; i < len(l.unstamped) && timestamp != e.timestamp; i++ {
 			u := &l.unstamped[i]
 			u.appendTo(l.mutations[:u.at], timestamp) // In place.
 		}
 	}
+	return highest
 }

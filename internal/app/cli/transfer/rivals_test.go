@@ -94,3 +94,33 @@ func TestBugAnImportNeedsNoMaster(t *testing.T) {
 	testkit.Check(t, err)
 	testkit.Equal(t, "the cells", len(r.cells("t")), 1)
 }
+
+// B366. Other imports have reserved the coming second. The last input breaks off.
+func TestBugAPutAfterAnImportIsTheNewestVersion(t *testing.T) {
+	r := newRig(t)
+	const text = "key,f:v\nk,1\nk,2\n"
+	for i, text := range []string{text, text, text + "k"} {
+		im := &Import{Job: r.job(fmt.Sprint("t", i), CSV), Timestamp: tern.ServerTime, Stream: i > 0, Pipe: i > 0}
+		_, err := r.client.ReserveTimestamps(t.Context(), im.Table, []tern.TimeSpan{{From: int64(im.firstTimestamp()), Micros: 1e6}})
+		testkit.Check(t, err)
+		_, err = r.importText(im, text)
+		testkit.Equal(t, "that it broke off", err != nil, i == 2)
+		table := r.client.Table(im.Table)
+		testkit.Check(t, table.Apply(t.Context(), []byte("k"), tern.Put("f", []byte("v"), tern.ServerTime, []byte("corrected"))))
+		row, err := table.Get(t.Context(), []byte("k"))
+		testkit.Check(t, err)
+		testkit.Equal(t, "the newest value", string(row.Cells[0].Value), "corrected")
+	}
+}
+
+// B366. Others would have to wait for the rest to pass.
+func TestBugAnImportReservesOnlyTheMillisecondsThatItUses(t *testing.T) {
+	r := newRig(t)
+	im := &Import{Job: r.job("t", CSV), Timestamp: tern.ServerTime}
+	im.Resume = true
+	testkit.Check(t, im.save(checkpoint{Version: checkpointVersion, Job: im.job(), Timestamp: nine}))
+	testkit.Check(t, im.Run(t.Context(), strings.NewReader("key,f:v\n"+strings.Repeat("k,1\n", 4500))))
+	starts, err := r.client.ReserveTimestamps(t.Context(), "t", []tern.TimeSpan{{From: int64(nine), Micros: 1}})
+	testkit.Check(t, err)
+	testkit.Equal(t, "the microseconds reserved", starts[0]-int64(nine), 5000)
+}
