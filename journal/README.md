@@ -752,3 +752,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2301](2301-b301-added-stores-called-wiped.md) B301: A recovery took added storage nodes for wiped
 - [2363](2363-b363-old-master-led-after-the-upgrade.md) B363: A paused master of version 3 led after the upgrade
 - [2366](2366-b366-a-put-after-imports-was-lost.md) B366: a put after side-by-side imports was lost
+- [2367](2367-b367-one-comma-refused-sound-lines.md) B367: one decimal comma refused sound lines
+- [2368](2368-b368-a-short-reading-stopped-a-file.md) B368: a short reading stopped a file

@@ -51,7 +51,7 @@ func (e *entries) readNumber(field, value []byte, d dialect, isName bool) ([]byt
 		e.numbers = append(e.numbers, n)
 		return nil, fmt.Errorf("its %s, %s, may have a decimal comma: give --decimal comma to store it with a point, or --decimal point to store it as it is. "+
 			"If commas set thousands apart, save the file without them", field, text)
-	case n.mark == 0, isName, n.mark == surePoint && d.separator == ',':
+	case n.mark == 0, isName:
 		return value, nil
 	case n.mark == pointOrGroup && d.separator != ',':
 		n.needs = surePoint

@@ -203,3 +203,22 @@ func TestBugHTTPsCSVIsReadBackWithAnyTimestamp(t *testing.T) {
 	}
 	newRig(t).checkMeanings(meaning{text: string(text), values: "v|v|v"})
 }
+
+// B367.
+func TestBugACommaElsewhereLeavesASettledColumnAlone(t *testing.T) {
+	const comma = "may have a decimal comma"
+	newRig(t).checkMeanings(
+		meaning{text: "key,f:a,f:b\nx,52.52,1\ny,1,\"1,2\"\nz,52.521,2\n", values: "52.52|1|52.521|2", cause: comma},
+		meaning{text: "id,a,b\nx,1,\"1,2\"\ny,52.52,1\nz,52.521,2\n", key: "{id}", values: "52.52|1|52.521|2", cause: comma},
+		meaning{text: "key,f:a,f:b\nx,1,2.5\ny,1,\"1,2\"\nz,1.234,2\n", values: "1|2.5", cause: "may set thousands apart"},
+	)
+}
+
+// B368.
+func TestBugAShortLineIsBadByItself(t *testing.T) {
+	newRig(t).checkMeanings(
+		meaning{text: "key,f:a,f:b\nbus-1,1,2\nspare,offline\ntruck-2,3,4\n", values: "1|2|3|4", cause: "2 fields"},
+		meaning{text: "id,a,b\nbus-1,1,2\nspare,offline\ntruck-2,3,4\n", key: "{id}", values: "1|2|3|4", cause: "2 fields"},
+		meaning{text: "id,a,b\nbus-1,1,2\nunit,heat\ntruck-2,3\n", key: "{id}", values: "1|2", cause: "2 fields"},
+	)
+}

@@ -97,11 +97,11 @@ type column struct {
 	sum, count float64
 }
 
-// judge must be given the lines in order.
+// judge must be given the lines in order. A line with too few fields is no header: if it were, those below would be bad as well.
 func (c *columns) judge(l *line) {
 	switch {
 	case l.fields == nil || l.passedOver() || errors.Is(l.why, errOtherHeader):
-	case !l.dated && c.isHeader(l.fields) && (l.why != nil || !c.hasGap(l.fields)):
+	case !l.dated && c.isHeader(l.fields) && len(l.fields) >= len(c.each) && (l.why != nil || !c.hasGap(l.fields)):
 		l.why = errLikeHeader
 	case l.why != nil:
 	case !l.dated && c.isTotals(l.fields):
