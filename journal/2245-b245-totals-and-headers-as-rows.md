@@ -16,6 +16,7 @@ Digits that spell a date count from 1970 only if that gives a time from 2001 to 
 ## Test
 
 `transfer.TestBugTotalsAndHeadersAreToldFromData`. `mapping.TestADateInDigitsIsNotTakenForACountInAnyUnit` asserted the year 2034 for the bare number, and now gives it a unit.
+`transfer.TestBugASecondHeaderOverWordsBecomesARow` shows what is left, and is expected to fail.
 
 ## Cost
 

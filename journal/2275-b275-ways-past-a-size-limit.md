@@ -17,6 +17,7 @@ Servers report a sum of hashes of their tablets' ends, which cancel out only if 
 ## Test
 
 `TestAFullTableRefusesWritesUntilItHasRoom` and `TestATableDoesNotShrinkWhileATabletIsAway`.
+`quota.TestBugATableShrinksIfTheLeaderChangesWhileATabletIsAway` shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -21,6 +21,7 @@ and failed `sim.TestALogThatLeftANodeOutRecoversWithoutAPerson` and the random s
 ## Test
 
 `sim.TestBugALogOfTwoCopiesHasNoWitness`. With three zones, `sim.TestNoWriteWaitsForANodeThatIsKnownToBeDown` required that no note be kept. It now requires one for each write, and allows 3/2 of the healthy time for that, in place of 5/4.
+`sim.TestBugALogOfTwoCopiesLosesAWriteThatNoWitnessNoted` shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -754,3 +754,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2366](2366-b366-a-put-after-imports-was-lost.md) B366: a put after side-by-side imports was lost
 - [2367](2367-b367-one-comma-refused-sound-lines.md) B367: one decimal comma refused sound lines
 - [2368](2368-b368-a-short-reading-stopped-a-file.md) B368: a short reading stopped a file
+- [2373](2373-b373-a-pause-is-measured-short.md) B373: slow polls hide a part of a pause
+- [2374](2374-b374-one-page-of-tables.md) B374: stock clients list only the first page of tables
+- [2375](2375-b375-an-addition-counts-twice.md) B375: a retried addition counts twice
+- [2376](2376-b376-a-path-is-read-as-a-byte.md) B376: an import reads the end of a path as a byte
