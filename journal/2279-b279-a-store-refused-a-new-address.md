@@ -20,6 +20,8 @@ A second test broke two parts of the first fix.
 
 So nodes that swap hosts still need `--domain`, and a renamed host needs `--name`.
 
+A node whose record already named its host as its domain at first skipped the check. A further independent test showed that a refused node has just such a record, and so ran at its next start. The exception is gone (`TestANodeThatWasRefusedItsHostIsRefusedAgain`).
+
 ## Test
 
 `accidents.TestBugANodeWithDefaultFlagsRefusesANewHost`.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent test of B235's fix let another program fill every storage disk while a put was in flight. Once its caller had given up, reads whose range had that row waited until there was room, against P50. They did not before the fix.
+An independent test of B235's fix let another program fill every storage disk while a put was in flight. Once its caller had given up, reads whose range had that row waited until there was room, against P50. They did not before the fix. Since B354's fix, a drop of rows that times out on such disks holds up reads of its rows in the same way.
 
 ## Cause
 

@@ -19,8 +19,7 @@ func (s *store) settleDomain(ctx context.Context, before registry.Store) error {
 			"storage node %q belongs to failure domain %q, not %q: start it in that domain, or under a new name with an empty folder",
 			s.Name, before.Domain, s.Domain)
 	}
-	atHome := s.self.Domain == host && hostOf(before.Addr) == host && !before.Lost
-	if s.mayMeetOthers = s.self.DomainOfHost && !atHome; before.Run == 0 {
+	if before.Run == 0 {
 		other, err := s.otherDomainOnHost(ctx)
 		if err != nil {
 			return err
@@ -43,7 +42,7 @@ func (s *store) checkHost(ctx context.Context) error {
 
 // otherDomainOnHost goes by the records, since a node that does not answer may be about to start. It returns a zero one if there is none.
 func (s *store) otherDomainOnHost(ctx context.Context) (found registry.Store, _ error) {
-	if !s.mayMeetOthers {
+	if !s.self.DomainOfHost {
 		return found, nil
 	}
 	host := hostOf(s.Addr)

@@ -77,8 +77,6 @@ type store struct {
 	commits   groupCommit
 	replaying *sync.WaitGroup // Counts the replays that are being tried again.
 
-	mayMeetOthers bool // Its domain is the default, and another may have a better claim to its host.
-
 	verifying, repairing *semaphore.Weighted
 	repairPace           *rate.Limiter
 
