@@ -41,7 +41,7 @@ func TestBugAStandbyMasterThatStartsStopsTheCluster(t *testing.T) {
 	}
 }
 
-// It is a race, which shows in most runs.
+// B303.
 func TestBugOneOfTwoMastersThatJoinTogetherExits(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
@@ -56,7 +56,7 @@ func TestBugOneOfTwoMastersThatJoinTogetherExits(t *testing.T) {
 	c.must("joining", c.within(timeout, func() error {
 		for _, node := range joining {
 			if !c.running(node) && strings.Contains(c.log(node), "member count is unequal") {
-				testkit.KnownBug(t, 303)("%s has exited, since the other's addition outdated its list of members", node)
+				t.Errorf("%s has exited, since the other's addition outdated its list of members", node)
 				return nil
 			}
 		}
@@ -87,7 +87,7 @@ func TestBugARecoveryTakesAddedStoresForWiped(t *testing.T) {
 	c.start("master1")
 	err := c.scans("t")
 	if status, _ := c.run(commandLimit, nil, "status", "--json"); err != nil && strings.Contains(string(status), "empty or old") {
-		testkit.KnownBug(t, 301)("the status calls whole disks empty or old, and a scan got: %v", err)
+		t.Errorf("the status calls whole disks empty or old, and a scan got: %v", err)
 		return
 	}
 	c.must("a scan", err)
@@ -107,7 +107,7 @@ func TestBugTheFolderOfTheMasterThatStoppedFirstDoesNotRecover(t *testing.T) {
 	}
 	c.must("recovering", c.command(c.ctx, "recover-master", c.dir(status.Leader)).Run())
 	c.start(status.Leader)
-	if err = c.scans("t"); err != nil && strings.Contains(err.Error(), "waits for a master with newer records") {
+	if err = c.scans("t"); err != nil && strings.Contains(err.Error(), "a master refuses to serve from these records") {
 		testkit.KnownBug(t, 302)("every scan has failed for %v: %v", timeout, err)
 		return
 	}
