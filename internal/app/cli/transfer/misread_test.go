@@ -10,9 +10,11 @@ import (
 
 // The path must be kept, or its line refused.
 func TestBugAPathIsImportedAsAByte(t *testing.T) {
-	got, _ := newRig(t).outcome(&Import{Escapes: Cautious}, "t", CSV, "key,timestamp,f:a\n"+`k,1,bin\x86`)
+	got, bad := newRig(t).outcome(&Import{Escapes: Cautious}, "t", CSV, cellHeader+"\n"+`k,f,a,1,bin\x86`+"\n")
 	if got == "k f:a@1=bin\x86" {
 		testkit.KnownBug(t, 376)("the last four characters of a path became one byte: %q", got)
+	} else if got != `k f:a@1=bin\x86` && !strings.Contains(bad, "--literal") {
+		t.Errorf("the import stored %q, and set aside %s", got, bad)
 	}
 }
 
