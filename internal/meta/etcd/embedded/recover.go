@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
@@ -71,14 +72,36 @@ func FinishRecovery(dir string) (backup string, _ error) {
 	}
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		backup = dir + ".before-recovery-" + time.Now().UTC().Format("20060102T150405.000")
-		if err := offline.Rename(dir, backup); err != nil {
-			return "", err
-		}
 	}
-	if err := os.Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Readlink(dir); err == nil {
+		return backup, finishInPlace(dir, backup)
+	}
+	var err error
+	if backup != "" {
+		err = offline.Rename(dir, backup)
+	} else {
+		err = os.Remove(dir)
+	}
+	if errors.Is(err, syscall.EBUSY) {
+		return backup, finishInPlace(dir, backup)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
 	return backup, offline.Rename(dir+recoveredSuffix, dir)
+}
+
+// finishInPlace is for a folder that is a mount point or a link. The draft goes last, so after a kill all is done again.
+func finishInPlace(dir, backup string) error {
+	if backup != "" {
+		if err := offline.CopyFolder(dir, backup); err != nil {
+			return err
+		}
+	}
+	if err := offline.Refill(dir, dir+recoveredSuffix); err != nil {
+		return err
+	}
+	return offline.Discard(dir + recoveredSuffix)
 }
 
 // storedAsVoter reports whether the member's data is that of one that has caught up.

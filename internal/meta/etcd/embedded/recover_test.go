@@ -86,3 +86,43 @@ func TestBugAKilledRecoveryIsHalfDone(t *testing.T) {
 		t.Error("a recovery that was cut short has not been finished")
 	}
 }
+
+// B369. A link stands in for a mount point, which takes root to make. Neither can be replaced by a rename.
+func TestBugARecoveryCannotReplaceAFolderOnItsOwnDisk(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := loneConfig(t)
+	m, err := StartMember(ctx, config)
+	must(t, err)
+	m.Close()
+	disk := filepath.Join(t.TempDir(), "disk")
+	must(t, os.Rename(config.Dir, disk))
+	must(t, os.Symlink(disk, config.Dir))
+	must(t, os.Mkdir(filepath.Join(disk, "lost+found"), 0))
+	backup, err := Recover(ctx, config.Name, config.Dir, false, func(own kv.Store) error {
+		_, err := own.Txn(ctx, nil, kv.Op{Key: "recovered", Value: []byte("yes")})
+		return err
+	})
+	must(t, err)
+
+	// A kill while the folder is filled leaves the whole draft, and part of the data.
+	must(t, offline.CopyFolder(disk, config.Dir+recoveredSuffix))
+	must(t, os.RemoveAll(datadir.ToWALDir(disk)))
+	_, err = Recover(ctx, config.Name, config.Dir, false, func(own kv.Store) error {
+		found, err := own.Get(ctx, "recovered")
+		if found.Revision == 0 {
+			t.Error("the first recovery's change is missing")
+		}
+		return err
+	})
+	must(t, err)
+	if target, err := os.Readlink(config.Dir); target != disk {
+		t.Errorf("the data has left its disk: %v", err)
+	}
+	for _, path := range []string{datadir.ToWALDir(backup), datadir.ToWALDir(disk), filepath.Join(disk, "lost+found")} {
+		if !offline.Exists(path) {
+			t.Errorf("%s is missing", path)
+		}
+	}
+}

@@ -52,7 +52,10 @@ func CopyFolder(from, to string) error {
 		return err
 	}
 	var made []string
-	err := filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
+	err := filepath.WalkDir(from+"/", func(path string, entry fs.DirEntry, err error) error { // The slash follows a link.
+		if path == filepath.Join(from, lostAndFound) {
+			return fs.SkipDir
+		}
 		if err != nil || strings.HasSuffix(path, ".tmp") { // Such a file is only space for the next part of the log.
 			return err
 		}
@@ -70,6 +73,31 @@ func CopyFolder(from, to string) error {
 		return errors.Join(err, os.RemoveAll(partial))
 	}
 	return Rename(partial, to)
+}
+
+// lostAndFound is at the top of a file system, and only root may read it.
+const lostAndFound = "lost+found"
+
+// Refill durably replaces what is in a folder by a copy of what is in another. If it is cut short, it must be repeated.
+func Refill(dir, from string) error {
+	old, err := os.ReadDir(dir)
+	for _, entry := range old {
+		if entry.Name() != lostAndFound {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	incoming := filepath.Join(dir, "incoming")
+	if err := CopyFolder(from, incoming); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(incoming)
+	for _, entry := range entries {
+		err = errors.Join(err, Rename(filepath.Join(incoming, entry.Name()), filepath.Join(dir, entry.Name())))
+	}
+	return errors.Join(err, os.Remove(incoming))
 }
 
 // copySparsely leaves holes for zeros. Most of a file of etcd's log is 64 MB of them.
