@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/meta/continuity"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/test/clustertest"
 	"github.com/terntables/tern/test/sim/world"
@@ -386,15 +388,19 @@ func TestNoSpareNodeIsGivenASayWhileMostDomainsAreAway(t *testing.T) {
 	})
 }
 
-// excuse consents to the masters' restart for a storage node that is off, as tern forget-store does.
+// excuse consents to the masters' restart for a storage node that is off, as tern forget-store does. But the node is not declared lost, since the vote is Meant.
 func (st *stage) excuse(n *node) {
 	st.t.Helper()
 	time.Sleep(time.Second)
 	person := st.NewHost("person")
 	defer person.Kill()
-	orders := continuity.NewFollower(person.Start().Etcd(), continuity.FollowerConfig{})
+	records := registry.New(person.Start().Etcd())
 	st.eventually(serviceLimit, func(ctx context.Context) error {
-		return orders.ForgetStore(ctx, n.Name, func(string) bool { return false })
+		on, err := records.Identity(ctx)
+		if err != nil || on.State != timeline.Proposed {
+			return errors.Join(errors.New("no vote has begun"), err)
+		}
+		return records.PutVote(ctx, on, timeline.Vote{Node: n.Name, Timeline: on.Current, Excused: true, Meant: true})
 	})
 }
 
