@@ -306,7 +306,7 @@ var ErrNoCopy = errors.New("this master has no records of its own, and no storag
 
 // awaitHolders fails until the storage nodes that some records know of have had their say. The folder alone may know too few.
 // If a node has a stamp beyond at, that means all of them: the three that were to save a copy may have been replaced, or stood in for.
-// It reports whether the latest copy was on offer: all have voted from their disks, or two of those three have and there is no such stamp.
+// It reports whether the latest copy was on offer: those three have voted and at most one disk is gone, or two of them have and there is no such stamp.
 func awaitHolders(on registry.Identity, values map[string]string, at point, votes []timeline.Vote) (latest bool, _ error) {
 	stores, volumes := valuesUnder[registry.Store](values, keyspace.StoresPrefix), valuesUnder[registry.Volume](values, keyspace.VolumesPrefix)
 	voters := registry.VotersOf(stores, volumes)
@@ -342,8 +342,9 @@ func awaitHolders(on registry.Identity, values map[string]string, at point, vote
 		return false, fmt.Errorf("these storage nodes may have the latest copy of the masters' records, and have not voted: %s. "+
 			"Start them on their own disks, or run 'tern forget-store' on those that are gone for good", strings.Join(silent, ", "))
 	}
-	gone := slices.ContainsFunc(votes, func(v timeline.Vote) bool { return v.Empty || v.Excused }) // It may have stood in.
-	return informed == registry.Copies && !gone || informed > registry.Copies/2 && !beyond, nil
+	// Nodes whose disks are gone may have stood in. But one alone never had the only copy of an acknowledged change.
+	gone := slices.DeleteFunc(slices.Clone(votes), func(v timeline.Vote) bool { return !v.Empty && !v.Excused })
+	return informed == registry.Copies && len(gone) < registry.Quorum || informed > registry.Copies/2 && !beyond, nil
 }
 
 // valuesUnder decodes the values under a prefix, in order of key. It leaves out any that is damaged.

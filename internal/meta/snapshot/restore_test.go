@@ -390,3 +390,40 @@ func check(err error) {
 		panic(err)
 	}
 }
+
+// B370: all three savers vote, and one has the stamp of a log's roll, which waits for no copy. Nobody has revoked a token.
+func TestBugARecoveryWithAllSaversRevokesTheTokens(t *testing.T) {
+	for _, gone := range []string{"", "d", "d e"} {
+		ctx, store := t.Context(), memkv.New()
+		r := registry.New(store)
+		on := proposeALoss(ctx, r)
+		saved := savedRecords{Format: savedFormat, Node: "a", At: point{0, 40}, Values: savedValues(first(store.List(ctx, keyspace.ClusterKey)))}
+		saved.History = timeline.History{Current: on.Past[0].ID, State: timeline.Confirmed}
+		ops := []kv.Op{
+			keyspace.Put(keyspace.Numbered(keyspace.VolumesPrefix, SavingVolume), registry.Volume{Stores: [registry.Copies]string{"a", "b", "c"}}),
+			keyspace.Put(keyspace.Numbered(keyspace.VolumesPrefix, SavingVolume+1), registry.Volume{Stores: [registry.Copies]string{"c", "d", "e"}}),
+			keyspace.Put(keyspace.TokensPrefix+"app", registry.Token{}),
+		}
+		var votes []timeline.Vote
+		for name := range strings.FieldsSeq("a b c d e") {
+			ops = append(ops, keyspace.Put(keyspace.StoresPrefix+name, registry.Store{Name: name, Domain: name}))
+			vote := timeline.Vote{Node: name, Timeline: on.Current, Offers: name == "a", Excused: strings.Contains(gone, name)}
+			if !vote.Excused {
+				vote.Seen = timeline.Position{Timeline: on.Past[0].ID, Revision: 41, Stamp: 41}
+			}
+			votes = append(votes, vote)
+		}
+		for _, op := range ops {
+			saved.Values[op.Key] = string(op.Value)
+		}
+		check(Offer(ctx, store, on, "a", 0, saved.encode()))
+		check(r.ReplaceHistory(ctx, on, on.History, must(Restore(ctx, store, on, nil, votes))...))
+		fail := t.Errorf
+		if gone == "d e" {
+			fail = testkit.KnownBug(t, 370)
+		}
+		if len(must(r.Tokens(ctx))) == 0 {
+			fail("without the disks of %q, the token is revoked", gone)
+		}
+	}
+}
