@@ -50,3 +50,26 @@ func TestBugSilentConnectionsUseUpANodesFiles(t *testing.T) {
 		})
 	}
 }
+
+// B371. Each connection begins as any gRPC client's does, and then makes no call.
+func TestBugIdleConnectionsUseUpAMastersFiles(t *testing.T) {
+	const mayOpen = 512
+	const greeting = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+	addr, etcd := testkit.Addr(t), testkit.Addr(t)
+	node := start(t, t.TempDir(), nil, "/bin/sh", "-c", fmt.Sprintf(`ulimit -n %d; exec "$@"`, mayOpen), "sh", binary(t), "master", "--name", "flooded",
+		"--dir", t.TempDir(), "--listen", addr, "--etcd-listen", etcd, "--http", testkit.Addr(t), "--peer-listen", testkit.Addr(t))
+	tern(t, "init", "--masters", addr, "--without-stores").succeeds()
+	eventually(t, "the master is ready", func() bool { return strings.Contains(node.Stderr.String(), "ready") })
+	for range mayOpen {
+		conn, err := net.DialTimeout("tcp", etcd, time.Minute)
+		testkit.Check(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		_ = conn.SetDeadline(time.Now().Add(time.Second))
+		_, _ = conn.Write([]byte(greeting))
+		_, _ = conn.Read(make([]byte, 1)) // The master answers, or hangs up.
+	}
+	open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", node.Cmd.Process.Pid))
+	if err != nil || len(open) < mayOpen/2 || len(open) > mayOpen*15/16 {
+		t.Errorf("the master has %d of its %d files open (%v)", len(open), mayOpen, err)
+	}
+}

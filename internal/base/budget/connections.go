@@ -15,9 +15,41 @@ func Connections(most int64) *Budget { return New("connections", MaxConnections(
 
 // MaxConnections returns the size of that budget.
 func MaxConnections(most int64) int64 {
+	return max(1, most*int64(min(mayOpen(), enoughFiles))/enoughFiles)
+}
+
+func mayOpen() uint64 {
 	limit := syscall.Rlimit{Cur: enoughFiles}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for a bad argument.
-	return max(1, most*int64(min(limit.Cur, enoughFiles))/enoughFiles)
+	return limit.Cur
+}
+
+// SpareFiles returns a listener that hangs up on new callers while the process has only a fifth of its files left.
+func SpareFiles(l net.Listener) net.Listener { return sparing{l, mayOpen() / 5 * 4} }
+
+type sparing struct {
+	net.Listener
+	most uint64
+}
+
+func (l sparing) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil || descriptor(conn) < l.most { // A new file gets the lowest number that is free.
+			return conn, err
+		}
+		_ = conn.Close()
+	}
+}
+
+// descriptor returns the number of a connection's file, or 0 if it has none.
+func descriptor(conn net.Conn) (number uint64) {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { number = uint64(fd) })
+		}
+	}
+	return number
 }
 
 // greetingBytes is less than any request of HTTP/1 has, and less than the preface and settings of HTTP/2.

@@ -73,7 +73,8 @@ func (c MemberConfig) listen(ctx context.Context) (*ports, error) {
 
 // serve answers peers from now on, and clients once the member has joined a quorum.
 func (p *ports) serve(e *embed.Etcd) {
-	client, peer := budget.LimitSilent(p.client, maxStrangers), budget.LimitSilent(p.peer, maxStrangers)
+	client := budget.LimitSilent(budget.SpareFiles(p.client), maxStrangers)
+	peer := budget.LimitSilent(p.peer, maxStrangers) // Its reads have a deadline, so no connection stays idle.
 	if p.certs != nil {
 		config := p.certs.Node()
 		config.NextProtos = []string{"h2"}
@@ -91,6 +92,7 @@ func (p *ports) serve(e *embed.Etcd) {
 	cfg := e.Config()
 	options := append([]grpc.ServerOption{
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: cfg.GRPCKeepAliveMinTime}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: time.Minute}), // Leaked clients must not keep nodes out.
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.WaitForHandlers(true),
 	}, cfg.GRPCAdditionalServerOptions...)
