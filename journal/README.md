@@ -759,3 +759,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2374](2374-b374-one-page-of-tables.md) B374: stock clients list only the first page of tables
 - [2375](2375-b375-an-addition-counts-twice.md) B375: a retried addition counts twice
 - [2376](2376-b376-a-path-is-read-as-a-byte.md) B376: an import reads the end of a path as a byte
+- [2369](2369-b369-a-mounted-etcd-folder.md) B369: A recovery left a master with a mounted etcd folder unable to start
+- [2370](2370-b370-a-recovery-revoked-all-tokens.md) B370: A recovery revoked all tokens over one lost disk
+- [2371](2371-b371-idle-connections-ended-a-master.md) B371: Idle connections ended a master
+- [2372](2372-b372-a-restart-undid-forget-disk.md) B372: A node's restart undid forget-disk

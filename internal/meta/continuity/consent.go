@@ -40,7 +40,7 @@ func (f *Follower) ForgetDisk(ctx context.Context, name string, listens func(add
 		if vote.Disk == record.ConfirmedDisk() {
 			return errs.New(errs.Precondition, "the folder of storage node %q is confirmed", name)
 		}
-		vote.Excused, vote.Empty, vote.Meant = vote.Excused || vote.Empty, false, true
+		vote.ConfirmFolder()
 		return nil
 	})
 }

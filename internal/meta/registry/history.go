@@ -276,11 +276,30 @@ func (r *Registry) ProposeWithoutRecords(ctx context.Context, id string) error {
 }
 
 // PutVote fails with errs.Busy if the history has changed since on was read.
+// If a person has confirmed the folder in the node's earlier vote, that holds for this one.
 func (r *Registry) PutVote(ctx context.Context, on Identity, v timeline.Vote) error {
+	key := keyspace.VotesPrefix + cmp.Or(v.Node, "+"+string(v.Remark))
+	if v.Node == "" {
+		return r.putVote(ctx, key, v, on.Unchanged)
+	}
+	if err := r.putVote(ctx, key, v, on.Unchanged, kv.Unchanged{Key: key}); !errs.Is(err, errs.Busy) {
+		return err
+	}
+	earlier, _, err := keyspace.Get[timeline.Vote](kv.Unchecked(ctx), r.kv, key)
+	if err != nil {
+		return err
+	}
+	if earlier.Meant && earlier.Disk == v.Disk {
+		v.ConfirmFolder()
+	}
+	return r.putVote(ctx, key, v, on.Unchanged)
+}
+
+func (r *Registry) putVote(ctx context.Context, key string, v timeline.Vote, conditions ...kv.Unchanged) error {
 	// Calls go to the masters in turn. With one attempt in each check, the vote could reach the same stray master every time.
 	const attempts = 3
 	for range attempts {
-		revision, err := r.kv.Txn(kv.Unchecked(ctx), []kv.Unchanged{on.Unchanged}, keyspace.Put(keyspace.VotesPrefix+cmp.Or(v.Node, "+"+string(v.Remark)), v))
+		revision, err := r.kv.Txn(kv.Unchecked(ctx), conditions, keyspace.Put(key, v))
 		if err != nil || revision != 0 {
 			return err
 		}

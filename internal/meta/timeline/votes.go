@@ -53,6 +53,9 @@ type Vote struct {
 	Remark Remark `json:",omitzero"` // Set, instead of Node, in what is no storage node's vote.
 }
 
+// ConfirmFolder adds a person's word that the node is to keep its folder.
+func (v *Vote) ConfirmFolder() { v.Excused, v.Empty, v.Meant = v.Excused || v.Empty, false, true }
+
 // Remark is what others add to a vote in which half of the failure domains have copies of their folders.
 type Remark string
 
