@@ -1,1 +1,321 @@
 # Every known bug since 0.1.0
+
+B199 to B316 were shown on the program of 0.1.0 (57eaad95), as separate processes. Later numbers come from further independent tests, of that program and of the fixes.
+A fixed bug's entry says what is left of its kind. The [README](../README.md#known-issues) has a line for each open bug, and [1041](1041-record-of-the-known-issues-of-0.1.0.md) has the details of those below B199.
+
+## Lost data: disks, masters and the off-site copy
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [B199](2199-b199-a-refill-skipped-a-file.md) | With `--replaceable-disks`, a new disk is confirmed without a file whose third copy was still arriving. | fixed |
+| [B200](2200-b200-a-refill-skipped-an-open-log.md) | Likewise, without a paused server's open log. | fixed |
+| [B201](2201-b201-safe-to-stop-let-the-last-copy-go.md) | `safe-to-stop` lets the node with a file's only copy go. | fixed |
+| [B202](2202-b202-pre-upgrade-folder.md) | `recover-master` on a folder from before an upgrade loses later tables and rows. | fixed |
+| [B203](2203-b203-acknowledged-with-no-saved-copy.md) | A table is acknowledged with no saved copy, and lost with the masters (K8). | fixed |
+| [B204](2204-b204-points-needed-a-left-folder.md) | Confirmed points need a folder that the manual lets one delete. | fixed |
+| [B205](2205-b205-a-left-copy-lost-its-pin.md) | The cluster deletes a pin that a left copy needs. | fixed |
+| [B206](2206-b206-release-forgot-a-left-copy.md) | `offsite release` frees a folder that a left copy needs (K6). | fixed |
+| [B207](2207-b207-a-point-with-a-lost-file.md) | A point is confirmed though one of its files is missing or damaged (K5). | fixed |
+| [B208](2208-b208-a-page-passed-for-a-listing.md) | A proxy's page is taken for an empty listing: pinned files go, and revoked tokens return. | fixed |
+| [B209](2209-b209-a-listing-out-of-order.md) | A bucket that lists out of order restores an older point. Shown with a mock. | fixed |
+| [B210](2210-b210-drop-under-way-emptied-a-protected-table.md) | A drop takes rows that were written after the table was protected (K13). | fixed |
+| [B211](2211-b211-settings-undid-each-other.md) | Two `tern settings` at once undo each other. | fixed |
+| [B212](2212-b212-settings-had-no-stamp.md) | An acknowledged setting vanishes in a recovery (K9). | fixed |
+| [B213](2213-b213-wrong-folders-were-confirmed.md) | With `--replaceable-disks`, a rollout to wrong folders and back loses rows (K11). | fixed |
+| [B214](2214-b214-former-savers-copy.md) | `recover-master` takes a stale copy of the records if the newer ones start late, and a table is gone. | fixed |
+| [B215](2215-b215-unread-notes-lost-a-write.md) | A witness that cannot read its notes reports none, and a seal drops a write. | fixed |
+| [B216](2216-b216-check-counted-an-unfinished-copy.md) | `tern check` counts an unfinished copy as whole. | fixed |
+| [B217](2217-b217-killed-recover-master.md) | A killed `recover-master` leaves a master that deletes files with nobody's confirmation. | fixed |
+| [B218](2218-b218-two-copies-in-one-place.md) | Of two `copy-out`s to one folder, one succeeds and leaves the other's backup there. | fixed |
+
+## Lost data: bridges, imports and commands
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [B219](2219-b219-offsets-of-a-remade-topic.md) | Old offsets land on a remade topic, and skip most of it. | fixed |
+| [B220](2220-b220-a-partitions-former-owner.md) | A partition's former owner writes over its new owner's values. | fixed |
+| [B221](2221-b221-a-woken-bridge.md) | A frozen bridge wakes, and writes old values over new ones. | fixed |
+| [B222](2222-b222-a-further-filter.md) | Adding a filter strands the queued messages. | fixed |
+| [B223](2223-b223-retained-messages.md) | Retained messages replace later ones. | fixed |
+| [B224](2224-b224-two-bridges-one-session.md) | Two bridges with the same flags fight for the session, and lose later values. | fixed |
+| [B225](2225-b225-a-standby-that-is-behind.md) | A standby undoes deletes and corrections for good (K18). | fixed |
+| [B226](2226-b226-a-replays-order.md) | A replay lets an older value win. | fixed |
+| [B227](2227-b227-protected-beside-set.md) | `alter --protected --set` deletes history past the protection. | fixed |
+| [B228](2228-b228-age-limit-wiped-a-table.md) | An age limit wipes fresh sums, and `age=6m` a table. The warning comes afterwards. | fixed |
+| [B229](2229-b229-resumed-import-missed-dropped-rows.md) | A resumed import succeeds with rows missing (K14). | fixed |
+| [B230](2230-b230-time-column-ignored.md) | An import ignores the file's time and its flags, so an older reading wins. | fixed |
+| [B231](2231-b231-a-resumed-copy-in-lacked-rows.md) | A resumed `copy-in` counts rows that have been dropped. | fixed |
+
+## Wrong answers
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [B232](2232-b232-parquet-wide-deltas.md) | 99 of 100 integers from a DuckDB file are stored wrongly. | fixed |
+| [B233](2233-b233-python-repeated-a-large-row.md) | With a row of over 4 MiB, Google's Python client gets a row twice, or fails. | fixed |
+| [B234](2234-b234-refused-but-written.md) | HTTP says "not written" of a row that is. | fixed |
+| [B235](2235-b235-a-write-appeared-after-its-call.md) | A cancelled write appears after its call has returned. | fixed |
+| [B236](2236-b236-refused-forget-store-acted.md) | A refused `forget-store` acts all the same, and can let old rows be read. | fixed |
+| [B237](2237-b237-unserved-tablets-counted-as-served.md) | Unserved tablets count as served, so the critical alert cannot fire. | fixed |
+| [B238](2238-b238-a-dead-master-counted.md) | A dead master counts towards the quorum in `safe-to-stop` and `remove-master`. | fixed |
+| [B239](2239-b239-compact-did-nothing.md) | `tern compact` reports success, and leaves deleted data. | fixed |
+| [B240](2240-b240-parquet-export-index.md) | An export's page index hides rows from other readers. | fixed |
+| [B241](2241-b241-interval-taken-for-offset.md) | `17:00-18:00` is read as a time with an offset of 18 hours. | fixed |
+| [B242](2242-b242-separator-in-device.md) | The device `bus#7` is mixed into `bus`. | fixed |
+| [B243](2243-b243-last-day-bounds.md) | The manual's bounds put imported readings in the wrong day. | fixed |
+| [B244](2244-b244-thousands-point.md) | A European `1.234` is stored as a fraction. | fixed |
+| [B245](2245-b245-totals-and-headers-as-rows.md) | Totals and second headers become rows (K26). | partly fixed |
+| [B246](2246-b246-parquet-values.md) | FLOAT16, 24:00 and very late times are stored as something else. | fixed |
+| [B247](2247-b247-column-case.md) | One field goes to different columns from different formats. | fixed |
+| [B248](2248-b248-text-came-back-as-hex.md) | One special space turns a text's letters into hex. | fixed |
+| [B249](2249-b249-a-misspelt-family-narrowed-an-answer.md) | A misspelt family gives fewer rows, and 200. | fixed |
+| [B250](2250-b250-http-took-an-expired-cell.md) | HTTP acknowledges a cell that has expired. | fixed |
+| [B251](2251-b251-a-backup-lost-the-size-limit.md) | A restored table loses its size limit and its Bloom setting. | fixed |
+| [B252](2252-b252-client-followed-an-older-image.md) | A running client follows a slightly older image of the cluster (K21). | fixed |
+| [B253](2253-b253-samples-left-out-a-slow-server.md) | Samples count a slow server's rows as none (K30). | fixed |
+| [B254](2254-b254-a-plot-left-out-columns.md) | A plot silently leaves out columns. | fixed |
+| [B255](2255-b255-a-mean-outside-its-bounds.md) | A mean is shown outside its own minimum and maximum. | fixed |
+| [B256](2256-b256-a-drain-was-called-an-outage.md) | The status calls a healthy drain an outage. | fixed |
+
+## Crashes and security
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [B257](2257-b257-a-negative-look-up.md) | A reader's one request kills the catalog's server. | fixed |
+| [B258](2258-b258-a-list-skipped-the-checks.md) | A writer's one request kills a server. | fixed |
+| [B259](2259-b259-silent-connections-ended-a-master.md) | Silent connections end a master that may open 4,096 files. | fixed |
+| [B260](2260-b260-revoked-token-went-on-reading.md) | A revoked token goes on reading (K31). | fixed |
+| [B261](2261-b261-empty-token-file.md) | An empty `--token-file` silently acts as the admin. | fixed |
+| [B262](2262-b262-cancellations-filled.md) | One request stops a server from taking anybody's cancellations. | fixed |
+| [B263](2263-b263-requests-swelled-before-rights.md) | Requests swell to gigabytes before rights are judged. | fixed |
+| [B264](2264-b264-errors-quoted-long-names.md) | An error quotes a whole long name. | fixed |
+| [B265](2265-b265-http-reads-took-memory.md) | One HTTP read takes a server past its memory. | fixed |
+| [B266](2266-b266-merges-of-large-cells.md) | So does a merge of large cells. | fixed |
+| [B267](2267-b267-a-backlogs-memory.md) | A backlog takes a bridge past its memory. | fixed |
+| [B268](2268-b268-long-instance-names.md) | Long instance names fill the room for all tables' definitions. | fixed |
+| [B269](2269-b269-export-formulas.md) | A CSV export's text runs as formulas. | fixed |
+| [B270](2270-b270-dead-letters-never-expired.md) | Dead letters keep expired readings for good. | fixed |
+| [B271](2271-b271-limited-token-blocked-http.md) | A limited token makes others' HTTP reads fail. | fixed |
+| [B272](2272-b272-refunds-lifted-the-limit.md) | Refunds let a token store hundreds of times its limit. | fixed |
+| [B273](2273-b273-predicates-read-for-free.md) | What a predicate reads is not charged. | fixed |
+| [B274](2274-b274-table-size-guessed.md) | A table's size is guessed, so it passes its limit fourfold, or is refused far below it. | fixed |
+| [B275](2275-b275-ways-past-a-size-limit.md) | Other ways past a size limit (K34). | partly fixed |
+
+## Outages and hangs
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [B276](2276-b276-a-storage-node-started-slowly.md) | A storage node takes minutes to start (very likely K37). | fixed |
+| B277 | A server that cannot reach the bucket keeps its tablets. | open |
+| B278 | So does one that loses large packets. | open |
+| [B279](2279-b279-a-store-refused-a-new-address.md) | A storage node at a new address exits. | fixed |
+| B280 | Restarting a master that does not lead stops all service. | open |
+| [B281](2281-b281-waiting-masters-refused-forget-disk.md) | Masters that wait over new disks refuse the command that confirms them. | fixed |
+| B282 | HTTP writes fail through a balancer, as the chart has, and through some proxies. | open |
+| B283 | Steady uploads are cut off. | open |
+| B284 | HTTP writers of the same rows stall for seconds. | open |
+| [B285](2285-b285-expired-messages-stopped-a-bridge.md) | 1,500 expired readings stop a bridge at every start. | fixed |
+| [B286](2286-b286-a-remade-topic-was-never-read.md) | A remade topic is never read, and a new partition only after five minutes. | fixed |
+| [B287](2287-b287-a-slow-or-large-fetch.md) | A slow or large fetch is repeated for ever. | fixed |
+| [B288](2288-b288-a-removed-filter.md) | A filter that was removed still writes rows, and can stop the bridge. | fixed |
+| [B289](2289-b289-requests-cut-off-at-two-seconds.md) | Requests to a bucket are cancelled at 2 s. | fixed |
+| [B290](2290-b290-a-narrow-link.md) | Over a narrow link, an off-site copy or a restore never ends. | fixed |
+| B291 | One full node stops all moves and drains, so new nodes do not help. | open |
+| B292 | Dropping rows frees nothing on small, full disks. | open |
+| B293 | `tern up` takes more log than it can recover. | open |
+| [B294](2294-b294-a-frozen-writer-blocked-a-repair.md) | A frozen server keeps a file at one copy. | fixed |
+| [B295](2295-b295-a-missing-open-segment.md) | A missing copy of an open segment is not rebuilt. | fixed |
+| [B296](2296-b296-a-drop-waited-for-good.md) | A drop waits for a merge that never comes. | fixed |
+| [B297](2297-b297-an-age-limit-stopped-writes.md) | Setting an age limit stops writes. | fixed |
+| [B298](2298-b298-a-delete-read-the-whole-row.md) | A small delete holds a wide row for many seconds. | fixed |
+| B299 | A scan cannot get past a long stretch of deleted rows. | open |
+| B300 | Servers that are cut off together are fenced one after the other. | open |
+| [B301](2301-b301-added-stores-called-wiped.md) | After `recover-master`, whole disks are called wiped. | fixed |
+| B302 | `recover-master` by the manual gives no serving cluster (K41). | open |
+| [B303](2303-b303-masters-that-join-together.md) | Of two masters that join together, one exits. | fixed |
+
+## Other broken promises, refusals and tests
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [B304](2304-b304-parquet-large-cell.md) | An exported cell of 80 MiB cannot be imported. | fixed |
+| [B305](2305-b305-exported-sum-refused.md) | Nor can some exported sums. | fixed |
+| [B306](2306-b306-sound-parquet-refused.md) | Sound Parquet files are called damaged. | fixed |
+| [B307](2307-b307-reading-taken-for-header.md) | A reading is taken for a header, and all below it are refused. | fixed |
+| [B308](2308-b308-ordinary-files-refused.md) | Bare CR, UTF-16 and some titles are refused. | fixed |
+| [B309](2309-b309-day-of-a-clock-change.md) | So is a date on which the clocks change at midnight. | fixed |
+| [B310](2310-b310-import-wrong-causes.md) | An import's messages name the wrong cause. | fixed |
+| B311 | Repairs take a node to twice its `--capacity`. | open |
+| [B312](2312-b312-two-drains.md) | Two drains at once are both accepted, and one cannot end. | fixed |
+| [B313](2313-b313-inherited-debt.md) | A new token has the debt of an old one of its name. | fixed |
+| [B314](2314-b314-large-call-failed-in-part.md) | A limited token's large call fails in part. | fixed |
+| [B315](2315-b315-errors-hid-the-limit.md) | Errors hide the limit that caused them. | fixed |
+| [B316](2316-b316-joined-binary-header.md) | A binary header with joined values is refused. | fixed |
+
+## Found since
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [B317](2317-b317-a-repeated-init.md) | A repeated `tern init` restored the first attempt's point. | fixed |
+| [B318](2318-b318-cut-xz-imported.md) | An xz file that was cut short was imported with success. | fixed |
+| [B319](2319-b319-two-exports-one-file.md) | Two exports wrote one file. | fixed |
+| [B320](2320-b320-binary-keys-merged.md) | Binary keys lost bytes that look like spaces. | fixed |
+| [B321](2321-b321-http-csv-timestamps.md) | Some of HTTP's CSV could not be imported. | fixed |
+| [B322](2322-b322-imports-overwrote-each-other.md) | Imports that ran side by side overwrote each other. | fixed |
+| [B323](2323-b323-a-scan-from-node-ended-early.md) | A scan by Google's Node client ended early with no error. | fixed |
+| [B324](2324-b324-an-expected-failure-excused-anything.md) | An expected failure excused any failure. | fixed |
+| [B325](2325-b325-a-killed-brokers-old-queue.md) | A killed broker's old queue undid corrections. | fixed |
+| [B326](2326-b326-two-mappings-one-group.md) | Two Kafka bridges with different mappings each wrote half. | fixed |
+| [B327](2327-b327-a-bridge-outlived-its-table.md) | A bridge wrote to a later table of its table's name. | fixed |
+| [B328](2328-b328-gateways-went-by-their-own-clocks.md) | A gateway went by its machine's clock. | fixed |
+| [B329](2329-b329-broken-csv-ended-in-a-false-value.md) | An answer in CSV that broke off ended in a false value. | fixed |
+| [B330](2330-b330-a-log-of-two-copies-had-no-witness.md) | A log of two copies had no witness. | partly fixed |
+| [B331](2331-b331-a-roll-gave-up-on-its-witnesses.md) | A roll gave up on witnesses that were running. | fixed |
+| [B332](2332-b332-a-founding-denied-its-tables.md) | A founding from an off-site copy denied its tables. | fixed |
+| [B333](2333-b333-restored-etcd-overwrote-the-copies.md) | A restored outside etcd overwrote the saved records. | fixed |
+| [B334](2334-b334-second-recovery-undid-the-first.md) | A second recovery undid the first. | fixed |
+| [B335](2335-b335-a-silent-first-broker.md) | A Kafka bridge could not start while its first broker was frozen. | fixed |
+| [B336](2336-b336-second-header-with-a-digit.md) | A second header was missed for a digit in a name. | fixed |
+| [B337](2337-b337-latitude-times-a-thousand.md) | `--decimal comma` stored 52.521 as 52521. | fixed |
+| [B338](2338-b338-voltage-stored-as-speed.md) | The field `V` was stored in the column `v`. | fixed |
+| [B339](2339-b339-resume-undid-corrections.md) | A resumed import undid corrections. | fixed |
+| [B340](2340-b340-resume-took-another-file.md) | A resumed import took another file. | fixed |
+| [B341](2341-b341-resume-changed-the-times.md) | An import that 0.1.0 began went on with other times. | fixed |
+| [B342](2342-b342-import-resumed-while-running.md) | An import was resumed while it ran. | fixed |
+| [B343](2343-b343-streams-overwrote-each-other.md) | Imports from pipes overwrote each other. | fixed |
+| [B344](2344-b344-damaged-utf16.md) | Damaged UTF-16 was stored. | fixed |
+| [B345](2345-b345-thousands-point-by-column.md) | A point between thousands was still stored. | fixed |
+| [B346](2346-b346-reading-without-numbers.md) | A reading without numbers stopped a file. | fixed |
+| [B347](2347-b347-ordinary-names-refused.md) | `{device}-{time}` refused `truck-7`. | fixed |
+| [B348](2348-b348-delete-during-an-upgrade.md) | `tern delete` needed the right to read during an upgrade. | fixed |
+| [B349](2349-b349-version-limit-past-the-sample.md) | A limit on versions wiped history beyond its sample. | fixed |
+| [B350](2350-b350-put-took-a-date-for-1970.md) | `--timestamp 20270108` meant a time in 1970. | fixed |
+| [B351](2351-b351-import-needed-a-master.md) | An import failed while no master led. | fixed |
+| [B352](2352-b352-csv-is-cut-within-a-value.md) | An answer in CSV can be cut within a value. | open |
+| [B353](2353-b353-a-stuck-write-holds-up-its-row.md) | A write that cannot be synced holds up reads of its row. | open |
+| [B354](2354-b354-a-drop-landed-after-its-call.md) | A drop of rows landed after its call had returned. | fixed |
+| [B355](2355-b355-a-slow-leader-stops-expiry.md) | A leader with a slow link stops expiry. | open |
+| [B356](2356-b356-a-slow-leader-fences-nobody.md) | A leader with a slow link fences nobody. | open |
+| [B357](2357-b357-a-slow-disk-keeps-leading-etcd.md) | A master with a slow disk holds up recovery. | open |
+| [B358](2358-b358-a-slow-server-is-never-counted.md) | A count at a server with a slow link never ends. | open |
+| [B359](2359-b359-a-sync-skipped-arriving-tablets.md) | A sync did not audit the tablets that arrived during it. | fixed |
+| [B360](2360-b360-a-founding-denied-its-tokens.md) | A founding from an off-site copy denied its tokens. | fixed |
+| [B361](2361-b361-one-slow-connection-stopped-points.md) | One slow connection to the bucket stopped all points. | fixed |
+| [B362](2362-b362-uncommitted-change-voided-the-copies.md) | A change that was never committed voided the saved records. | fixed |
+| [B363](2363-b363-old-master-led-after-the-upgrade.md) | A paused master of version 3 led after the upgrade. | fixed |
+| [B364](2364-b364-zeroed-notes.md) | A witness whose notes read as zeros reports none. | open |
+| [B365](2365-b365-a-test-of-answers-ran-out-of-time.md) | A test of answers failed on busy cores. | fixed |
+| [B366](2366-b366-a-put-after-imports-was-lost.md) | A put after side-by-side imports was lost. | fixed |
+| [B367](2367-b367-one-comma-refused-sound-lines.md) | One decimal comma refused sound lines. | fixed |
+| [B368](2368-b368-a-short-reading-stopped-a-file.md) | A short reading stopped a file. | fixed |
+| [B369](2369-b369-a-mounted-etcd-folder.md) | A recovery left a master with a mounted etcd folder unable to start. | fixed |
+| [B370](2370-b370-a-recovery-revoked-all-tokens.md) | A recovery revoked all tokens over one lost disk. | partly fixed |
+| [B371](2371-b371-idle-connections-ended-a-master.md) | Idle connections ended a master. | fixed |
+| [B372](2372-b372-a-restart-undid-forget-disk.md) | A node's restart undid forget-disk. | fixed |
+| [B373](2373-b373-a-pause-is-measured-short.md) | Slow polls hide a part of a pause. | open |
+| [B374](2374-b374-one-page-of-tables.md) | Stock clients list only the first page of tables. | open |
+| [B375](2375-b375-an-addition-counts-twice.md) | A retried addition counts twice. | open |
+| [B376](2376-b376-a-path-is-read-as-a-byte.md) | An import reads the end of a path as a byte. | open |
+| [B377](2377-b377-a-test-of-syncs-failed-in-its-set-up.md) | A test of syncs failed by chance in its set-up. | fixed |
+
+## From the project's own record
+
+These were gathered by reading the documents, the journal and the tests of 0.1.0. One gets a B number when it is taken up. *By reading* means that nobody has reproduced it.
+
+| bug | what happens | recorded in | state |
+| --- | --- | --- | --- |
+| K1 | A server is paused just as the leader's polls to it slow down. A cell that it stamps is deleted before its age limit, by the delay less 0.25 s. The record admits that this is a choice, and P37 was reworded to allow it. | journal/993, journal/1000, docs/operating/time.md | see B373 |
+| K2 | No checksum spans the way from writer to owner. A relay that damages cells while it merges them, or reports a wrong length that the log has really written, is believed. So a wrong value, or a record that too few nodes have, can be acknowledged. By reading; two like faults were reproduced and fixed. | journal/987, "What is left" | open |
+| K3 (rest of B8, B156) | A log has left a node out, one holder undoes its last second, and the other merely boots without its disk. An acknowledged write is lost. With four machines or more a witness could show the loss; that was given up for speed. | journal/710, journal/792 "The limits", docs/design/guarantees.md | see B330 |
+| K4 (rest of B8) | A roll that leaves a node out waits only 5 s for its witnesses. After that only two machines know of it, even in a large cluster, and one disk that undoes its syncs at a power cut, beside an absent holder, loses writes. | journal/890, journal/792 | see B331 |
+| K5 | A sorted file that is damaged in the off-site bucket shows only in a restore. The copy's age stays good and no command reads it through, so a confirmed point may be unrestorable when the site is lost. | journal/983, journal/1025, docs/operating/offsite.md | see B207 |
+| K6 | `tern offsite release` looks only at the present copy. It can succeed while points of a copy that was left for another URL still need the old folder. Deleting that folder, as the manual then allows, breaks them (P95, P96). | journal/983, "What is left" | see B206 |
+| K7 | Of two exact clones, the first to write an off-site point goes on, and may collect the other's points once they are past the history (P96, which nothing checks on real processes). | docs/operating/offsite.md, "Clones" | open |
+| K8 (rest of B20) | A change to a table, backup or token, or a new server's log, is acknowledged without the storage nodes' saved copies after 12 s, or at once if none can be written. It is lost with the masters' disks, though P57 promises every table and acknowledged write. | docs/operating/masters.md, "From a folder that is old" | see B203 |
+| K9 | Settings and drains have no stamp. Those of the last second can be acknowledged, and vanish unnoticed when the masters lose their last revisions. | docs/operating/masters.md "What this does not catch", journal/672 | see B212 |
+| K10 (rest of B21) | After a restore of an outside etcd, servers go on for up to 5 s on the lost timeline. The manual relies on a person stopping them first and raising the revision by a thousand million. | docs/operating/masters.md, "What this does not catch" | open |
+| K11 (rest of B3) | With `--replaceable-disks`, a rollout onto wrong folders confirms them. Writes made meanwhile are lost if the nodes go back together and those folders are thrown away. | docs/operating/storage.md, journal/730 | see B213 |
+| K12 | With `--trust-ntp`, a wrong source of time deletes live cells, against P37. Outside Linux the kernel is always taken to show NTP. The option is off by default. | docs/operating/time.md, journal/700 | open |
+| K13 (rest of B145) | Protection is checked only in the command, and only as it begins. A drop that is under way takes rows written after the table was protected, and both APIs can empty a protected table. | journal/645, journal/790, docs/using/cli.md | see B210 |
+| K14 | `tern import --resume` does not notice that the table has been emptied. It goes on from its saved place, so the earlier rows are absent after a reported success. | docs/using/cli.md | see B229 |
+| K15 | The chart's guard against an upgrade that deletes storage nodes' sets sees nothing under `helm rollback` or `helm template` (P104). The volumes stay. By default two copies may share a zone. | journal/1008, docs/operating/kubernetes.md | open |
+| K16 | The upgrade gives an old backup that was made under fast clocks a true lifetime. If the backups' records have no room for that field, it only logs, and a leap of the clocks can delete the backup early (P31). | journal/704 | open |
+| K17 (rest of B11) | A clone takes a file of its original for its own garbage, and deletes it during the week's hold, once in half a million if their writers have one ID. | journal/791 | open |
+| K18 | An MQTT bridge that is behind another with the same filters puts back a reading that was deleted, for good, or one that was corrected, for a while. Since 7b173561 that befalls everyone who used `--share`. | journal/1004, journal/1040, docs/using/ingest.md | see B225 |
+| K19 (rest of B1) | A gateway that pauses again and again is waited for only eight beats, after which a cancellation can be read too late. A pause that stops its clock too is not seen. A change that was given up may then land. Later fixes (B112, B40) may cover both; no entry says so. | journal/501 | open |
+| K20 | The manual on the Bigtable API says that a given-up write may be applied later if it "was held up before it reached the gateway", and that a stock client's retry can land after somebody else's write. The guarantees except only HTTP/2 proxies. One of the two is wrong. | docs/using/bigtable.md "What a write's code means", docs/design/guarantees.md | open |
+| K21 (rest of B33) | With an outside etcd, a running client follows an older image of the cluster, and reads old data. It compares only revisions, which the copy's leases raise. A test met this with images 3 s old, and was changed to 17 s. | journal/890 "Found on the way", docs/operating/masters.md | see B252 |
+| K22 | The wait that keeps overdue cells from being read ends after 10 s even if no master leads. Cells can then be returned late by as long as etcd had no quorum. By reading. | journal/985, "Left" | open |
+| K23 | A client's cell whose timestamp is from up to 2 s before a failover may stay until 10 s after the masters restart. The oracle allows that, and the manual says that such cells are on time. | journal/1040, journal/994, docs/operating/time.md | open |
+| K24 (rest of B169) | At the upgrade from cluster version 1, after `tern confirm-time`, a value that had been overwritten can come back (P74). | journal/669, docs/operating/operations.md | open |
+| K25 | A server that had just been cut off logged `giving up all tablets`, since the catalog's rows were not those that it had committed. No client saw a wrong answer. Nobody followed up why they differed. | journal/1037, "The stalls" | open |
+| K26 (rest of B144) | An import stores what its file did not mean, with no error: a line of totals is a row, and a second header that shares no word with the first is data. `2027010809` with `--time-unit s` is a time in 2034 (P33). | journal/644, journal/791, journal/911 | see B245 |
+| K27 | An import does not compare cells if `TMPDIR` is full, or after 67 million from a pipe. Its counts then include replaced cells, though it says how many it has not checked. | docs/using/cli.md | open |
+| K28 (rest of B151) | Google's Go and Python clients list only the first 60,000 or so tables, with no error, while a cluster may have 100,000. | journal/651, docs/using/bigtable.md | see B374 |
+| K29 | Additions have no idempotency token, so a repeat after an unknown outcome counts twice. A series rounds integers beyond 2^53. Both are documented. | docs/using/bigtable.md, docs/using/queries.md | see B375 |
+| K30 | `SampleRowKeys` silently leaves out the unflushed rows of a server that takes over 2 s to answer. | journal/608, docs/using/bigtable.md | see B253 |
+| K31 (rest of B90) | A revoked token goes on working at a node that cannot reach etcd: at a server for its lease, or until the masters return if all are down; and for a master's metrics and profiles. P70 says 2 s, with no exception. | docs/operating/security.md, journal/590 | see B260 |
+| K32 | Memory that no budget counts: an entry of a `MutateRows` under 256 KiB can be made to swell fifty times; ordinary blocks of scans; several copies of a row of 256 MiB (P65). A small write can swell to 256 MiB. | docs/using/limits.md "Not covered", docs/operating/security.md | open |
+| K33 (rest of B117) | One table's admin can make etcd's log hold twice its bound and more. A transaction whose condition fails is in the log and is not counted. | journal/617 | open |
+| K34 | A table's admin can lift its size limit by dropping it and making it again. Tablets that move or recover are not counted. A token's rate was never checked under faults, nor on a large cluster. | docs/operating/quotas.md, journal/1029, journal/1018 | see B275 |
+| K35 (rest of B146) | A table that `tern backup restore` makes from one instance's backup can be read, changed and deleted through every instance. | journal/790, docs/operating/backups.md | open |
+| K36 | Stated as not defended: one `node.pem` gives away the cluster, and cannot be revoked; the chart gives all pods one; nothing at rest is encrypted; tokens never expire; calls are not audited; floods from many hosts; a bridge's `/metrics` is open to all. | docs/operating/security.md, docs/operating/kubernetes.md, docs/using/ingest.md | features, and not bugs |
+| K37 | Under full load a restarted storage node took 22 s to 10.6 minutes to be ready. A power cut of all stopped service for 7.5 minutes, and calls failed for 4.5 (P10, P46). The cause is unknown, and no stacks were taken. | journal/1037, runs.md §29 | see B276 |
+| K38 | In that run one storage node never rejoined, and one was declared lost while it was starting. `tern check` passed for every checker, and then found 57 problems, of which seven were looked at (P52). | journal/1037 | open |
+| K39 | With 2,000 writers, three of four runs of 1,000 nodes collapsed with no fault: requests passed a minute, servers were fenced, and rows were not checked. One run passed after the changes, with a worst batch of 44 s where writes go direct again at 45. None has run since the fixes of B193 and B195. | journal/942, journal/943, journal/1021 | open |
+| K40 | 90 servers with 300,000 tablets on a crowded machine failed before any fault: etcd starved, and leases lapsed. It was not followed up. | journal/942, "Smaller runs" | open |
+| K41 | `tern recover-master` by the manual, after the masters were stopped in turn, gave no serving cluster: the folder lacked one revision. Neither way out was then tried. The check met the same, and was changed to allow it (P57). | journal/1038, runs.md §15 and §18 | open |
+| K42 | A server that was frozen through a whole upgrade neither exited nor logged for 60 s after waking. The cause is unknown. | journal/1000 | open |
+| K43 (rest of B184) | While two nodes of a log cannot replay their journals, its recovery waits, though the third may have every record. A damaged record within the mark leaves a hole that only `tern check` finds. | journal/684, "Cost" | open |
+| K44 (rest of B187) | With a large catalog, flushes before a trim still timed out in two of three runs after the fix, though only for half a minute. Logs grow meanwhile. | journal/687 | open |
+| K45 (rest of B195) | A wide writer's first wait for an owner that is too slow for relays is half a minute. An owner whose delay varies around 500 ms still comes and goes, which cost 25 to 37 s. | journal/695, "Cost" | open |
+| K46 | Three kinds of power cut wait for an absent machine or a person, against the brief's 60 s. One was an expected failure of B82, and became a promise. So does one new folder beside a node that is down, in a cluster of three. | docs/developing/promises.md "Power cuts that wait", journal/710, journal/794 | open |
+| K47 | Partial cuts last until a person acts: a server that only clients miss; two servers that miss each other; most servers cut off from one another. | docs/design/guarantees.md | open |
+| K48 | If another program takes the last byte of all storage disks, writes in flight hang, and nothing can be dropped or recovered. | docs/operating/storage.md, "Full disks" | open |
+| K49 | One tablet that is not served, or one unreadable file, stops all off-site points. After a cold start the first point takes minutes. A collection holds all objects' names in the leader's memory, unmeasured at size. | journal/966, journal/983 | open |
+| K50 | A server that logs faster than it uploads stops all off-site points, and all collection. The copy became 216 s old in the only full run (P93). | journal/1025 | open |
+| K51 | The record of the time only grows. Every read walks it, and every copy and vote carries it. Thousands of steps were never tried. | journal/793, journal/920, journal/985, journal/1000 | open |
+| K52 (rest of B108) | A volume's listing must fit 320 MiB and 10 s, or it is never repaired. A large cluster with an unserved tablet cannot have all its files checked. | journal/608 | open |
+| K53 (rest of B164) | The trial of a bucket does not find a limit on the size of a request. Such a bucket is adopted for good, and large files then cannot be flushed. | journal/664, "Cost" | open |
+| K54 | A deleted label skips the upgrade's wait for old nodes. With a damaged one, that had let a lone master raise the version among old nodes, with no way back. | journal/795 | open |
+| K55 | `tern remove-master` waits only 6 s for nodes to learn the new members, and does not ask them. A node that has not could be cut off when the old masters go. | journal/337 | open |
+| K56 | A stock Bigtable client without keepalive hangs for 15 minutes after its gateway returns at a new address (P79). The check was given keepalive, and the manual's settings were never tried. | runs.md §23, journal/790, docs/using/bigtable.md | open |
+| K57 | A server that stopped for 2 s of every 2.7 kept tablets after 30 s, and was not fenced (P87). The cause is unknown. | runs.md §29 | open |
+| K58 | Nothing moves tablets off a machine that is merely slow, and wide writes end up to 21 s after their tablets are back. | journal/942, journal/943 | open |
+| K59 | Reads spent 5.0 s in `scan` while two storage nodes were starting, and the loss of one master cost 3.0 s (P40). | journal/1037 | open |
+| K60 | With the off-site bucket hung, a read touched up to 31 files, against 6 otherwise, and disk use did not level off. Nobody looked why. The brief names this failure, and P94 says that nothing waits for that bucket. | journal/1025, "The bucket that hangs" | open |
+| K61 (rest of B130) | At SIGTERM a write can still end as unknown, against P45. Without TLS a trial had 11 resets, which were not traced. | journal/630, docs/operating/tablets.md | open |
+| K62 | After a lag of expiry, compaction goes by a tablet's longest lag, and a tablet that is ahead takes each server-stamped row as a transaction, perhaps for months. Neither was measured. | journal/796, "What is left" | open |
+| K63 | Garbage in a bucket outlasts its bounds (P39) if the cluster reboots whole each week and has over 8,192 such files. | journal/791 | open |
+| K64 | Kubernetes restarts a server that exits with code 3, which must stay down because its masters may be a copy. The chart has never run on Kubernetes, the units never under systemd, and the arm64 program never at all. | journal/1008, docs/operating/kubernetes.md | open |
+| K65 | The changelog still has its line on MQTT bridges twice, once without the warning, though 6f447577 and two entries say that it is mended. | CHANGELOG.md "From cluster version 4", journal/1038, journal/1040 | fixed |
+| K66 | The guarantees still quote the run on eleven machines as the latest: no recovery over 44 s. The later run had one of 450 s. | docs/design/guarantees.md "The promises", journal/1037 | fixed |
+| K67 | The dashboard misses the first error of each kind, since a labelled counter first appears at 1. | journal/995 | open |
+| K68 | It failed once, and the message was lost. The cause is inferred: an idle server holds 3 to 5 MB more for a moment, and why is not recorded. The test now takes the median of five readings (305a41f5), with the same limits. | journal/978 | open |
+| K69 | Failed once on a crowded machine: the symptom is K42. | journal/1000 | open |
+| K70 | Its S3 server passed the client's 5 s under the race detector. Nothing was done. | journal/1033 | open |
+| K71 | After its fix it still took up to 41 s under the detector on crowded cores, and four runs were cut off at 25 s. | journal/978 | open |
+| K72 | Each failed once under the detector, unexplained: a killed master's port was still taken after 2 s, and an idle tablet measured 28 KB. | journal/760 | open |
+| K73 | It missed its 4 s again after it was given cores of its own. | journal/760 | open |
+| K74 | Google's Go suite has 2 s for a test, and failed three runs in four on a busy machine. | journal/646, journal/790 | open |
+| K75 | Tests with real processes time out on crowded cores or a slow disk: 32 in one run, 12 in another. They were never repeated in bulk, so their rates are unknown. | journal/760, 785, 794, 795, 978, 337, 285 | open |
+| K76 | Go's race detector crashed in 6 runs of 300. Every test that reaches `synctest` now has one thread under it, so none runs in parallel there. | journal/978 | open |
+| K77 | An expected failure passes whatever its outcome: a panic, a hang, a failed set-up or a new loss of data. That covers 20 tests of 15 bugs. | internal/base/testkit/bugs.go | see B324 |
+| K78 | The oracle of expiry was loosened after failures at least four times: for a backup that is a second ahead, a move put off by a failover, cells written in or 2 s before one, and a client's cell under slow clocks. Early and returning cells are judged as before. | 04190d8a, 65b5dacc, b8e8cba4, 03f2f6a9; journal/910, 994, 1000 | open |
+| K79 | Nine tests that required expiry with no leader were given earlier timestamps, so that they pass beside the new lateness. | journal/994 | open |
+| K80 | The check's judges were loosened after broken runs: P35 for a lag, the founding and silences, which excuses B176; P10 for a late master; P57 for a refused folder. After a spell of wrong clocks, lateness is in effect unjudged for 70 s. | journal/895, journal/798, runs.md §18, §23, §25 | open |
+| K81 | The check has two MQTT bridges that both write every message, so one hides the other's loss (P85). It judges off-site points row by row, so a tablet of mixed moments would pass (P92). | journal/1029, journal/989 | open |
+| K82 | The benchmark's Bigtable driver retries `UNAVAILABLE` since a check failed on it. The test that asserted the opposite was replaced. | journal/995, journal/1008 | open |
+| K83 | Two tests of large clusters delay deliveries where they cut links, after 2 failures in 60. They no longer cover an owner that is cut off. | journal/943, journal/1021 | open |
+| K84 | Tests that give way: the three-node half skips itself if a write takes 250 ms, which leaves `Registry.Witness` untested; one accident repeats its set-up up to three times; the tablet's test against its reference accepts a short answer after a second. | internal/storage/wal/witness_test.go:44, journal/910, 760, 842 | open |
+| K85 | A limit on deliveries went from 480 to 1,007 after a failure, and then to 623. A test's case now needs a person, despite its name. | journal/910, journal/794, journal/798 | open |
+| K86 | The random tests that held were not kept: carried logs, deputies, quotas, three off-site sites in a row, and reads against the older program. Three of the check's faults never showed their bugs (B54, B50, B17). | journal/987, journal/983, runs.md §1 | open |
+| K87 | Most clocks are ahead for a whole age limit, and cells with clients' timestamps expire early. | journal/700 | a stated limit |
+| K88 (rest of B170) | The masters' records and the storage nodes' copies are put back, and all reboot. Expired cells return. | journal/793, 798 | a stated limit |
+| K89 (was B25, B38, B139) | After every machine was off, cells expire late by the outage. | journal/700 | a stated limit |
+| K90 (rest of B144) | An import reads `bin\x86` as a byte. | journal/791, 795 | see B376 |
+| K91 | Two nodes of a volume lose the same data, two disks lie about a sync, or the bucket loses a file. | docs/design/guarantees.md | open |
+| K92 | All masters lose their disks, or no majority works. The cluster waits. | docs/design/guarantees.md | a stated limit |
+| K93 | The off-site copy's age understates if clocks are set back while all masters are off. | docs/design/guarantees.md | open |
+| K94 (rest of B197) | A flood of cancelled calls holds up its connection's writes, if headers pass 1 KiB or no call has succeeded yet. | journal/697 | open |
+| K95 | `TestExpiryUnderRandomClocks` once saw a client's cell 7 s later than is allowed, when the masters restarted 1 s after a reboot of all with clocks 6.7 s behind. | seed 403065005304 | open |
+| K96 | B203's fix changed `TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed`, which no longer requires the trim. A companion that does failed its one run, before B301's fix: the logs would not seal. | here | open |

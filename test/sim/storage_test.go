@@ -33,7 +33,13 @@ func TestTheAnswerToAWriteComesAfterTwoSyncs(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		// The first node to sync will be wiped, so it alone must not be enough.
 		first := st.stores[st.seed%3]
-		hasten := st.always(world.Late, func(s world.Step) bool { return s.What == "sync" && s.Host != first.Host })
+		var undo []func()
+		for _, n := range st.stores {
+			if n != first { // Not so slow that the server takes itself for cut off.
+				undo = append(undo, n.SlowDisk(3*time.Second))
+			}
+		}
+		hasten := all(undo...)
 		st.put("a", "acknowledged")
 		restore := st.blackout(nil)
 		hasten()
