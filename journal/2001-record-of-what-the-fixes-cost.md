@@ -2,8 +2,8 @@
 
 Four fixes lie on the paths of ordinary writes and scans: [B235](2235-b235-a-write-appeared-after-its-call.md),
 [B330](2330-b330-a-log-of-two-copies-had-no-witness.md), [B331](2331-b331-a-roll-gave-up-on-its-witnesses.md) and
-[B314](2314-b314-large-call-failed-in-part.md). This comparison was to measure their cost.
-**It does not settle that: its rates and latencies were lost, and only the totals of whole runs remain.**
+**In calm running three runs of each commit show no cost. With a zone down the later commit uses more CPU:
+by the medians 70% more in the storage nodes and 19% more in the servers, at the same rate and a like p99 of batches.**
 
 ## What was run
 
@@ -19,37 +19,78 @@ They ran alternately, three times each, with no warm-up and nothing tuned. A run
 
 The first has three servers. The second has sixty, calm at first and then with a zone down.
 
-The machine was virtual: 32 cores of an AMD EPYC, 128 GiB, Linux 6.18, ext4 and Go 1.26.8. It ran nothing else, but its host had other tenants.
+The machine was virtual, with 32 cores of an AMD EPYC. It ran nothing else, but its host had other tenants.
+
+A first comparison of these commits lost its rates and latencies, because its script parsed the whole output as JSON, and not the last line alone.
+Its median wall time was 1.6% higher after the fixes and its median CPU time 6.3%, both inside a range that one disturbed run had widened.
 
 ## Every run
 
-The host measured the CPU time of the whole machine, load generators included, and how long its cores waited for the host's.
+The runs are numbered in their order. Both jobs reported `ok` in all six. Most figures are cut, not rounded.
 
-| order | commit | exit codes of the jobs | wall, s | CPU, s | waited for the host, s |
-| --- | --- | --- | --- | --- | --- |
-| 1 | before | 0, 0 | 132.7 | 1,930 | 418.9 |
-| 2 | after | 0, 0 | 119.1 | 1,695 | 44.1 |
-| 3 | before | 0, 0 | 114.3 | 1,594 | 25.9 |
-| 4 | after | 0, 0 | 116.1 | 1,715 | 43.6 |
-| 5 | before | 0, 0 | 109.9 | 1,543 | 4.3 |
-| 6 | after | 0, 0 | 110.2 | 1,561 | 2.0 |
-| median | before | | 114.3 | 1,594 | 25.9 |
-| median | after | | 116.1 | 1,695 | 43.6 |
-
-## What was lost
-
-With `--json` a benchmark prints its report for people, and then one line of JSON, as documented. The script around the jobs gave
-the whole output to `jq`, which refused it, and the output was not kept. A repeat must take the last line: `tail -n 1 | jq`.
+| | before: 1 | 3 | 5 | after: 2 | 4 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Three servers** | | | | | | |
+| readings/s | 1,998,543 | 1,998,420 | 1,998,429 | 1,998,759 | 1,999,255 | 1,998,453 |
+| batch p99, ms | 82.11 | 147.58 | 366.59 | 227.71 | 19.99 | 254.07 |
+| scan p99, ms | 24.81 | 4.98 | 5.40 | 4.94 | 4.27 | 4.88 |
+| CPU s per million | 3.43 | 3.14 | 3.31 | 3.17 | 3.11 | 3.11 |
+| server cores | 6.85 | 6.28 | 6.63 | 6.34 | 6.22 | 6.23 |
+| **Sixty, warming** | | | | | | |
+| readings/s | 197,951 | 198,237 | 197,090 | 197,827 | 197,078 | 198,655 |
+| batch p99, ms | 83.19 | 50.84 | 60.19 | 55.61 | 50.55 | 43.00 |
+| reading p99, ms | 78.33 | 47.39 | 46.07 | 50.55 | 40.12 | 38.55 |
+| scan p99, ms | 51.61 | 10.18 | 9.66 | 8.68 | 8.57 | 5.19 |
+| server cores | 5.46 | 4.65 | 5.22 | 5.10 | 5.01 | 4.62 |
+| storage cores | 1.34 | 0.95 | 1.17 | 1.06 | 1.07 | 0.90 |
+| **Sixty, calm** | | | | | | |
+| readings/s | 199,098 | 198,967 | 198,594 | 198,367 | 198,069 | 197,468 |
+| batch p99, ms | 36.28 | 34.52 | 51.51 | 40.47 | 39.55 | 33.37 |
+| reading p99, ms | 32.15 | 31.32 | 29.15 | 36.06 | 29.59 | 30.17 |
+| scan p99, ms | 4.77 | 4.54 | 4.02 | 7.58 | 5.03 | 4.06 |
+| server cores | 4.85 | 4.38 | 4.53 | 4.84 | 4.77 | 4.46 |
+| storage cores | 0.96 | 0.84 | 0.94 | 0.95 | 0.95 | 0.86 |
+| **A zone dies** | rack-2 | rack-2 | rack-1 | rack-3 | rack-3 | rack-1 |
+| tablets back, s | 10.24 | 10.73 | 9.69 | 10.17 | 10.29 | 9.63 |
+| readings/s | 14,968 | 50,930 | 18,639 | 18,884 | 16,410 | 18,248 |
+| batch p99, ms | 10,223 | 9,961 | 9,633 | 10,174 | 10,117 | 9,486 |
+| reading p99, ms | 10,035 | 9,748 | 9,502 | 9,994 | 9,986 | 9,404 |
+| scan p99, ms | 9,248 | 7,884 | 8,384 | 8,421 | 8,462 | 7,999 |
+| server cores | 9.92 | 11.11 | 9.11 | 11.31 | 10.30 | 9.87 |
+| storage cores | 2.36 | 2.69 | 2.37 | 3.04 | 2.86 | 2.77 |
+| **The zone is down: the phase `disturbed`** | | | | | | |
+| readings/s | 198,993 | 198,053 | 198,729 | 199,001 | 197,797 | 197,978 |
+| batch p99, ms | 105.59 | 85.82 | 73.34 | 89.47 | 79.16 | 68.03 |
+| reading p99, ms | 65.79 | 47.58 | 51.35 | 63.58 | 56.19 | 47.99 |
+| scan p99, ms | 9.55 | 7.15 | 7.35 | 10.61 | 8.07 | 7.55 |
+| server cores | 6.21 | 6.55 | 5.44 | 8.23 | 7.39 | 6.37 |
+| storage cores | 1.56 | 1.59 | 1.30 | 2.96 | 2.65 | 2.16 |
+| master cores | 0.72 | 0.82 | 0.68 | 0.98 | 0.91 | 0.78 |
+| etcd writes/s | 73 | 74 | 68 | 153 | 149 | 139 |
+| **The zone is down: the summary `disturb`, of 9 s** | | | | | | |
+| batch p50, ms | 25.99 | 36.09 | 23.80 | 26.75 | 26.01 | 24.46 |
+| batch p99, ms | 74.36 | 86.78 | 71.42 | 77.95 | 76.35 | 68.99 |
+| scan p99, ms | 6.17 | 6.91 | 5.72 | 6.09 | 6.68 | 7.43 |
+| batch p99 over calm | 2.04 | 2.52 | 1.38 | 1.92 | 1.93 | 2.06 |
+| scan p99 over calm | 1.29 | 1.52 | 1.42 | 0.80 | 1.32 | 1.82 |
+| **The whole run** | | | | | | |
+| wall, s | 111.7 | 112.6 | 106.6 | 110.3 | 110.3 | 110.8 |
+| CPU of the machine, s | 1,545 | 1,472 | 1,423 | 1,534 | 1,454 | 1,393 |
+| waited for the host, s | 2.01 | 2.01 | 6.42 | 13.51 | 2.34 | 0.95 |
 
 ## What can be concluded
 
-- Both jobs ended without an error in all six runs, also with a zone down.
-- The median wall time is 1.6% higher after the fixes, and the median CPU time 6.3%. Both lie inside the range of the runs before.
-- Runs that waited longer for the host tended to use more CPU. The quietest pair, 5 and 6, differs by 0.3% in wall time and 1.2% in CPU. That is one pair.
+- Three servers hold two million readings a second on no more CPU: a median of 3.31 s per million before, and 3.11 after.
+- Sixty calm servers show no cost in CPU or in the p99 of writes: the medians after lie inside the ranges before.
+- With a zone down the storage nodes use more CPU (medians 1.56 and 2.65 cores), and etcd takes twice the writes (73 and 149 a second).
+  In both, every run after is above every run before. The servers use more in each pair (6.21 and 7.39 cores), but their ranges overlap.
+- The rate holds with a zone down, the p99 of batches is no worse, and the tablets are back in about ten seconds with either commit.
 
 ## What cannot
 
-- That the fixes are free. The range before is wide because of run 1, which the host disturbed. In both other pairs the later commit used more CPU, by 7.6% and 1.2%.
-- Anything about readings a second, any p99, the CPU of one job or phase, or whether the targets of speed are still met. The totals include setting up and checking, and the steady phases have a fixed length.
-- What B330's wait for a witness adds to a write while a zone is down. That is where a cost is most expected.
-- What any one fix costs, since the commits differ by many others.
+- That calm running costs nothing. Three short runs do not resolve small differences. With sixty calm servers the rate is 0.5% lower by the medians,
+  and lower in every run. The p99 of scans is higher in each pair, calm (medians 4.54 and 5.03 ms) and in the phase `disturbed` (7.35 and 8.07), with ranges that overlap.
+- Anything about the p99 of batches on three servers: it ranges from 82 to 367 ms before, and from 20 to 254 after.
+- The highest rate of either commit, since the load was fixed, or what a wait for a witness adds over a real network.
+- Whether the extra CPU and the writes to etcd last beyond the first seconds of an outage.
+- What any one fix costs. A cost with a zone down was expected of B330, but the commits differ by many others, and in two pairs a different zone died.

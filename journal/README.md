@@ -394,7 +394,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [760](760-one-queue-for-all-tests.md) One queue for all tests, and what a shared machine did to it
 - [1041](1041-record-of-the-known-issues-of-0.1.0.md) The known issues of 0.1.0
 - [2000](2000-record-of-every-known-bug.md) Every known bug since 0.1.0, and its state
-- [2001](2001-record-of-what-the-fixes-cost.md) What the fixes cost: totals of whole runs, which do not settle it
+- [2001](2001-record-of-what-the-fixes-cost.md) What the fixes cost: none seen in calm running, more CPU with a zone down
 
 ## Bugs, by number
 
