@@ -2,7 +2,8 @@
 
 Four fixes lie on the paths of ordinary writes and scans: [B235](2235-b235-a-write-appeared-after-its-call.md),
 [B330](2330-b330-a-log-of-two-copies-had-no-witness.md), [B331](2331-b331-a-roll-gave-up-on-its-witnesses.md) and
-**In calm running three runs of each commit show no cost. With a zone down the later commit uses more CPU:
+[B314](2314-b314-large-call-failed-in-part.md). This comparison measures their cost.
+**In calm running three runs of each commit show no clear cost. With a zone down the later commit uses more CPU:
 by the medians 70% more in the storage nodes and 19% more in the servers, at the same rate and a like p99 of batches.**
 
 ## What was run
