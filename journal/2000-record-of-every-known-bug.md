@@ -216,6 +216,7 @@ A fixed bug's entry says what is left of its kind. The [README](../README.md#kno
 | [B375](2375-b375-an-addition-counts-twice.md) | A retried addition counts twice. | open |
 | [B376](2376-b376-a-path-is-read-as-a-byte.md) | An import reads the end of a path as a byte. | open |
 | [B377](2377-b377-a-test-of-syncs-failed-in-its-set-up.md) | A test of syncs failed by chance in its set-up. | fixed |
+| [B378](2378-b378-an-idle-tablet-is-measured-amid-noise.md) | An idle tablet's memory is measured amid other work. | open |
 
 ## From the project's own record
 

@@ -764,3 +764,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2371](2371-b371-idle-connections-ended-a-master.md) B371: Idle connections ended a master
 - [2372](2372-b372-a-restart-undid-forget-disk.md) B372: A node's restart undid forget-disk
 - [2377](2377-b377-a-test-of-syncs-failed-in-its-set-up.md) B377: a test of syncs failed by chance in its set-up
+- [2378](2378-b378-an-idle-tablet-is-measured-amid-noise.md) B378: an idle tablet's memory is measured amid other work
