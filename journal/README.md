@@ -765,3 +765,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2372](2372-b372-a-restart-undid-forget-disk.md) B372: A node's restart undid forget-disk
 - [2377](2377-b377-a-test-of-syncs-failed-in-its-set-up.md) B377: a test of syncs failed by chance in its set-up
 - [2378](2378-b378-an-idle-tablet-is-measured-amid-noise.md) B378: an idle tablet's memory is measured amid other work
+- [2379](2379-b379-sync-confirmed-unread-objects.md) B379: `sync` confirmed a point whose objects it had not read
+- [2383](2383-b383-clones-hid-each-others-points.md) B383: a clone hid, and later collected, a point that the other had confirmed

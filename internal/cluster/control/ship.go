@@ -22,6 +22,8 @@ type ShipRequest struct {
 	Barred     []ids.Volume     // The sources that no part may name. A tablet that has files there is shipped once it has fetched them.
 	// Audit, unless it is zero, rises by one whenever the servers are to see that the bucket still has all that they have sent.
 	Audit uint64
+	// Thorough says that somebody waits. An audit then reads at full speed, and has ended only when it has read every object through.
+	Thorough bool `cbor:",omitempty"`
 }
 
 // ShipReply has the other parts. Each has every write to its keys that was acknowledged before the round's first call.
@@ -37,4 +39,5 @@ type ShippedPart struct {
 	Sources []ids.Volume // The off-site volumes that its rows name.
 	// AuditsBehind is by how much the last audit that had ended before the part was made is below the round's.
 	AuditsBehind uint64
+	Unread       int `cbor:",omitempty"` // The objects that the round's audit has yet to read through.
 }

@@ -109,7 +109,7 @@ func (m *Manager) findGarbage(ctx context.Context, record registry.Offsite, fold
 	if err != nil {
 		return nil, err
 	}
-	point, err := m.freshPoint(ctx)
+	point, err := m.freshPoint(ctx, false)
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +162,9 @@ func (m *Manager) sweep(ctx context.Context, folder offsite.Folder, s wire.Offsi
 		if err := mark(ctx, folder, kept, func(o offsite.Object) { delete(garbage, o) }); err != nil {
 			return fmt.Errorf("nothing is deleted until %s can be read, or is deleted: %w", kept, err)
 		}
+	}
+	if _, err := m.newestOwn(ctx, folder); err != nil { // A clone may have been given the folder during the pass.
+		return err
 	}
 	doomed = slices.DeleteFunc(doomed, func(o offsite.Object) bool { return !garbage[o] })
 	return folder.Delete(ctx, names(doomed))

@@ -3,6 +3,7 @@
 package offsitemgr
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"math"
@@ -67,7 +68,8 @@ type Manager struct {
 	record         registry.Offsite
 	newest         takenPoint // The latest of this term.
 	outcome        outcome    // Of the latest round, or of this one so far.
-	audit          uint64     // The latest control.ShipRequest.Audit that has been asked for.
+	lastAudit      uint64     // The latest control.ShipRequest.Audit that has been asked for.
+	syncs          int        // The calls of TakePoint that wait.
 	pins           []string   // Other clusters'.
 	restoreFailure error
 	restoring      bool
@@ -189,19 +191,21 @@ func (m *Manager) StartCopy(ctx context.Context, request *wire.StartOffsiteReque
 	if err := folder.Try(ctx); err != nil {
 		return nil, errs.New(errs.Precondition, "the bucket must exist and work: %w", err)
 	}
-	newest, err := folder.Newest(ctx, math.MaxInt64)
-	if err != nil && !errs.Is(err, errs.NotFound) {
+	recent, err := pointsSince(ctx, folder, m.lastRecord())
+	if err != nil {
 		return nil, err
 	}
+	newest := cmp.Or(recent...)
 	if err := m.claimBeforeLeaving(ctx, folder.URL); err != nil {
 		return nil, err
 	}
 	m.startLoops()
 	defer m.roundDue.Raise()
 	_, err = m.changeRecord(ctx, func(o *registry.Offsite) error {
-		if o.URL != folder.URL || isForeign(*o, newest) {
+		if _, foreign := firstForeign(*o, recent); foreign || o.URL != folder.URL {
 			o.URL, o.Generation, o.Last = folder.URL, mathrand.Uint64(), registry.LastPoint{}
 			o.Number = max(o.Number, newest.Number) + 1
+			o.Seen = newest.Number
 		}
 		settings := request.Settings
 		if request.Change != nil && o.Settings != (wire.OffsiteSettings{}) {
@@ -269,9 +273,4 @@ func (m *Manager) requireHome(ctx context.Context) error {
 			"If it is, stop it. If it is the only one, run tern confirm-recovery --claim-bucket")
 	}
 	return err
-}
-
-// isForeign reports whether the newest point in the folder is one that the record does not account for.
-func isForeign(record registry.Offsite, newest offsite.PointName) bool {
-	return newest.Number > record.Number || newest.Number == record.Number && newest.Token != record.Token
 }

@@ -119,7 +119,7 @@ func (m *Manager) sourceNeeds(ctx context.Context) (map[ids.Volume]error, error)
 		return nil, err
 	}
 	if record.Running() { // No later point names a source that neither this one nor the catalog does.
-		_, err = m.freshPoint(ctx)
+		_, err = m.freshPoint(ctx, false)
 	} else { // The servers must forget the rows that they have published.
 		_, err = m.changeRecord(ctx, func(o *registry.Offsite) error { o.Generation = rand.Uint64(); return nil })
 	}

@@ -48,8 +48,14 @@ type takenPoint struct {
 	generation uint64
 	began      time.Time
 	beganWall  int64 // By this machine's clock.
-	// audit is the round's, and auditsBehind the most of its parts': see control.ShippedPart.
+	auditing
+}
+
+// auditing is what a round has asked in control.ShipRequest, and what its control.ShippedParts have said together.
+type auditing struct {
 	audit, auditsBehind uint64
+	thorough            bool
+	unread              int
 }
 
 // outcome is how a round went.
@@ -102,33 +108,36 @@ func (m *Manager) dismissServers() {
 
 // TakePoint answers wire.TakePoint.
 func (m *Manager) TakePoint(ctx context.Context, _ *rpc.None) (*wire.OffsitePoint, error) {
-	point, err := m.freshPoint(ctx)
+	m.locked(func() { m.syncs++ })
+	defer m.locked(func() { m.syncs-- })
+	point, err := m.freshPoint(ctx, true)
 	return &point.OffsitePoint, err
 }
 
-var errAuditing error = errs.New(errs.Busy, "the servers have yet to see that the bucket has all their files: allow more time")
+var errAuditing error = errs.New(errs.Busy, "one was taken, but the servers have yet to read all that it needs back from the bucket: allow more time")
 
 // freshPoint returns a point that began after the call, and whose objects have all been seen in the bucket since.
-func (m *Manager) freshPoint(ctx context.Context) (point takenPoint, _ error) {
+// If thorough, they have been read through.
+func (m *Manager) freshPoint(ctx context.Context, thorough bool) (point takenPoint, _ error) {
 	if _, _, err := m.ownFolder(ctx); err != nil {
 		return point, err
 	}
 	var audit uint64
 	m.locked(func() { // The first is random, so that no server takes another leader's audit for this one.
-		m.audit = cmp.Or(m.audit, rand.Uint64()>>1) + 1
-		audit = m.audit
+		m.lastAudit = cmp.Or(m.lastAudit, rand.Uint64()>>1) + 1
+		audit = m.lastAudit
 	})
 	asked := time.Now()
 	if err := backoff.Sleep(ctx, time.Microsecond); err != nil { // So that the next round is seen to be later, by any clock.
 		return point, err
 	}
 	m.roundDue.Raise()
-	for {
+	for unread := math.MaxInt; ; {
 		next := m.roundEnd.Next()
 		var last outcome
 		m.locked(func() { point, last = m.newest, m.outcome })
 		switch record := m.lastRecord(); {
-		case point.began.After(asked) && point.auditsBehind <= point.audit-audit:
+		case point.began.After(asked) && point.auditsBehind <= point.audit-audit && (point.thorough || !thorough):
 			return point, nil
 		case !record.Running():
 			return point, errNoCopy
@@ -138,6 +147,10 @@ func (m *Manager) freshPoint(ctx context.Context) (point takenPoint, _ error) {
 		var again <-chan time.Time
 		if point.began.After(asked) {
 			last.failure, again = cmp.Or(last.failure, errAuditing), time.After(maxAskPause)
+			if point.unread < unread {
+				unread = point.unread
+				lead.Progress(ctx)
+			}
 		}
 		select {
 		case <-next:
@@ -166,11 +179,12 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 	if err != nil {
 		return err
 	}
-	if err := m.checkFolder(ctx, record, folder); err != nil {
+	previous, err := m.checkFolder(ctx, record, folder)
+	if err != nil {
 		return err
 	}
 	r := &round{Manager: m, record: record, id: rand.Uint64(), answered: notify.NewSignal(), servers: map[ids.Incarnation]*answers{}}
-	m.locked(func() { r.audit = m.audit })
+	m.locked(func() { r.audit, r.thorough = m.lastAudit, m.syncs > 0 })
 	point, err := r.run(ctx)
 	if err != nil {
 		return err
@@ -179,8 +193,8 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 	point.Began, point.Ended = last.Began, max(m.Time.Now().UnixMicro(), last.Began)
 
 	name := offsite.PointName{Ended: point.Ended, Run: m.run(), Token: rand.Uint64()}
-	_, err = m.changeUnlessRestarted(ctx, record, func(o *registry.Offsite) {
-		o.Number, o.Token = o.Number+1, name.Token
+	record, err = m.changeUnlessRestarted(ctx, record, func(o *registry.Offsite) {
+		reserve(o, name.Token, previous)
 		name.Number = o.Number
 		used := map[ids.Volume]uint64{}
 		maps.Copy(used, o.LastUse)
@@ -195,15 +209,15 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 	if err := folder.Write(ctx, name.String(), offsite.Encode(point)); err != nil {
 		return err
 	}
-	if newest, err := folder.Newest(ctx, math.MaxInt64); newest != name { // That is how a restore finds it.
-		return errs.New(errs.Busy, "the new point is not listed as the newest: %w", cmp.Or(err, errors.New(newest.String()+" is")))
+	if err := requireNewest(ctx, record, folder, name); err != nil {
+		return err
 	}
 	last.OffsitePoint, last.Number = point.OffsitePoint, name.Number
 	if _, err := m.changeUnlessRestarted(ctx, record, func(o *registry.Offsite) { o.Last = last }); err != nil {
 		return errs.New(errs.Busy, "%w", err)
 	}
 	m.locked(func() {
-		m.newest = takenPoint{point.OffsitePoint, name, record.Generation, began, beganWall, r.audit, r.auditsBehind}
+		m.newest = takenPoint{point.OffsitePoint, name, record.Generation, began, beganWall, r.auditing}
 	})
 	return nil
 }
@@ -211,26 +225,22 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 // run returns the run count, by which points age. No wall clock moves it.
 func (m *Manager) run() int64 { return m.Time.Sample().Run }
 
-// checkFolder sees that the folder is this cluster's alone, and as it was left.
-func (m *Manager) checkFolder(ctx context.Context, record registry.Offsite, folder offsite.Folder) error {
-	if err := m.requireHome(ctx); err != nil {
-		return err
+// checkFolder sees that the folder is this cluster's alone, and as it was left. It returns the newest point.
+func (m *Manager) checkFolder(ctx context.Context, record registry.Offsite, folder offsite.Folder) (newest offsite.PointName, err error) {
+	if err = m.requireHome(ctx); err == nil {
+		newest, err = m.newestOwn(ctx, folder)
 	}
-	newest, err := folder.Newest(ctx, math.MaxInt64)
 	switch {
-	case err != nil && !errs.Is(err, errs.NotFound):
-		return err
-	case isForeign(record, newest):
-		return errs.New(errs.Precondition, "%s has a point of %s that this cluster does not know. Either a clone of the cluster writes there, or "+
-			"the masters' records have gone back. If this cluster is the one to copy, run tern offsite start again", folder.URL, offsite.Timestamp(newest.Ended))
+	case err != nil:
+		return newest, err
 	case newest.Number < record.Last.Number:
-		return m.startAfresh(ctx, record, errs.New(errs.Corrupt, "the newest point has gone from %s", folder.URL))
+		return newest, m.startAfresh(ctx, record, errs.New(errs.Corrupt, "the newest point has gone from %s", folder.URL))
 	}
 	pins, err := m.foreignPins(ctx, folder)
 	if err == nil {
 		m.locked(func() { m.pins = pins })
 	}
-	return err
+	return newest, err
 }
 
 // startAfresh follows a loss in the folder. The copy counts as having no point, until the servers have sent again all that is missing.
@@ -247,7 +257,7 @@ type round struct {
 	id       uint64
 	answered notify.Signal // Raised when no call is left open.
 
-	audit, auditsBehind uint64 // As in takenPoint.
+	auditing
 	// Of the sources that parts have named, those that the point may name too, and the others.
 	claimed map[ids.Volume]offsite.Source
 	barred  []ids.Volume
@@ -329,7 +339,10 @@ func (r *round) ask(ctx context.Context, calls *sync.WaitGroup, server *servermg
 	}
 	r.servers[server.Incarnation], a.asking = a, true
 	r.open++
-	request := control.ShipRequest{URL: r.record.URL, Generation: r.record.Generation, Settings: r.record.Settings, Round: r.id, Barred: r.barred, Audit: r.audit}
+	request := control.ShipRequest{
+		URL: r.record.URL, Generation: r.record.Generation, Settings: r.record.Settings, Round: r.id,
+		Barred: r.barred, Audit: r.audit, Thorough: r.thorough,
+	}
 	for _, part := range a.parts {
 		request.Heard = append(request.Heard, part.Object)
 	}
@@ -389,7 +402,7 @@ func (r *round) describe(ctx context.Context, tables []schema.Table, parts []con
 	var volumes []ids.Volume
 	for _, part := range parts {
 		p.Parts, volumes = append(p.Parts, part.Object), append(volumes, part.Sources...)
-		r.auditsBehind = max(r.auditsBehind, part.AuditsBehind)
+		r.auditsBehind, r.unread = max(r.auditsBehind, part.AuditsBehind), r.unread+part.Unread
 	}
 	slices.Sort(volumes)
 	for _, volume := range slices.Compact(volumes) {

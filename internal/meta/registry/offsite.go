@@ -22,6 +22,10 @@ type Offsite struct {
 	// so a later point in the folder is another cluster's.
 	Number uint64 `json:",omitzero"`
 	Token  uint64 `json:",omitzero"`
+	// Seen is the highest number that has been found in the folder and accounted for. A point above it is this cluster's only if
+	// its token is in Tried. Leaders from before Safeguards keep neither.
+	Seen  uint64   `json:",omitzero"`
+	Tried []uint64 `json:",omitzero"`
 	// Last is the latest point that is known to have been written.
 	Last LastPoint `json:",omitzero"`
 	// LastUse has the number of the latest point that names the files of each Source.

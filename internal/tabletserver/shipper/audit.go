@@ -4,9 +4,11 @@ import (
 	"context"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,7 +23,8 @@ import (
 	"github.com/terntables/tern/internal/storage/storefmt"
 )
 
-// A server reads its share of the copy back at this rate, after a burst. Stores charge for every byte that leaves them.
+// Unless somebody waits, a server reads its share of the copy back at this rate, after a burst.
+// Stores charge for every byte that leaves them.
 const (
 	scrubBytesPerS  = 256 << 10
 	scrubBurstBytes = 256 << 20
@@ -46,25 +49,28 @@ type auditor struct {
 	limiter           *rate.Limiter
 	lookDue, scrubDue notify.Signal
 	advanced          notify.Broadcast
+	thorough          atomic.Bool // As in the latest control.ShipRequest.
 
 	mu        sync.Mutex // Guards the fields below.
 	inventory inventory  // It is replaced, and never changed.
-	// The latest control.ShipRequest.Audit, the round that brought it, and the latest audit whose scrub has ended or used up the burst.
-	asked, askedIn, scrubbed uint64
-	seen                     map[stored]sighting // For each object apart, since a tablet may bring its files in the middle of an audit.
-	lost                     map[stored]error
+	// The latest control.ShipRequest.Audit, and the round that brought it.
+	asked, askedIn uint64
+	seen, scrubbed map[stored]sighting // For each object apart, since a tablet may bring its files in the middle of an audit.
+	lost           map[stored]error
 }
 
-// sighting says which audit last looked for an object, and for how many bytes of it.
+// sighting says which audit last looked for an object or scrubbed it, when, and how many bytes were then needed.
 type sighting struct {
 	audit uint64
+	at    time.Time
 	bytes int64
 }
 
 func newAuditor(folder offsite.Folder, client *files.Client) *auditor {
 	return &auditor{
 		folder: folder, client: client, limiter: rate.NewLimiter(scrubBytesPerS, scrubBurstBytes),
-		lookDue: notify.NewSignal(), scrubDue: notify.NewSignal(), seen: map[stored]sighting{}, lost: map[stored]error{},
+		lookDue: notify.NewSignal(), scrubDue: notify.NewSignal(),
+		seen: map[stored]sighting{}, scrubbed: map[stored]sighting{}, lost: map[stored]error{},
 	}
 }
 
@@ -82,45 +88,54 @@ func (a *auditor) check(ctx context.Context, r round, all inventory) (behind uin
 		if r.audit != 0 && r.audit != a.asked {
 			a.asked, a.askedIn = r.audit, r.id
 		}
-		if isNew = a.askedIn == r.id; isNew {
-			a.scrubbed = 0
-		}
-		a.inventory = all
+		isNew, a.inventory = a.askedIn == r.id, all
+		maps.DeleteFunc(a.scrubbed, func(s stored, _ sighting) bool { return all[s].Bytes == 0 })
 		maps.DeleteFunc(a.seen, func(s stored, _ sighting) bool { return all[s].Bytes == 0 })
 	})
 	ctx, cancel := context.WithTimeout(ctx, neededFilesWait)
 	defer cancel()
 	a.lookDue.Raise()
-	if isNew {
+	if a.thorough.Store(r.thorough); isNew || r.thorough {
 		a.scrubDue.Raise()
 	} else {
 		a.look(ctx, all, shuffled(all)[:min(len(all), offsite.CallsAtOnce)])
 	}
-	a.await(ctx, func() bool { return len(a.unseenLocked()) == 0 && (!isNew || a.scrubbed == a.asked) })
+	a.await(ctx, func() bool {
+		return len(a.dueLocked(a.seen)) == 0 && (!r.thorough || len(a.dueLocked(a.scrubbed)) == 0)
+	})
 	a.locked(func() {
 		for s := range all {
-			behind = max(behind, r.audit-a.seenByLocked(s))
+			if behind = max(behind, r.audit-a.auditOfLocked(a.seen, s)); r.thorough {
+				behind = max(behind, r.audit-a.auditOfLocked(a.scrubbed, s))
+			}
 		}
 		lost, a.lost = a.lost, map[stored]error{}
 	})
 	return behind, lost
 }
 
-// seenByLocked returns the latest audit that has looked for all that is needed of an object, or zero.
-func (a *auditor) seenByLocked(s stored) uint64 {
-	if seen := a.seen[s]; seen.bytes >= a.inventory[s].Bytes {
+// auditOfLocked returns the latest audit that has sighted all that is needed of an object, or zero.
+func (a *auditor) auditOfLocked(sightings map[stored]sighting, s stored) uint64 {
+	if seen := sightings[s]; seen.bytes >= a.inventory[s].Bytes {
 		return seen.audit
 	}
 	return 0
 }
 
-func (a *auditor) unseenLocked() (list []stored) {
+// dueLocked returns the objects that the latest audit has yet to sight.
+func (a *auditor) dueLocked(sightings map[stored]sighting) (list []stored) {
 	for s := range a.inventory {
-		if a.seenByLocked(s) != a.asked {
+		if a.auditOfLocked(sightings, s) != a.asked {
 			list = append(list, s)
 		}
 	}
 	return list
+}
+
+// unread returns control.ShippedPart.Unread.
+func (a *auditor) unread() (objects int) {
+	a.locked(func() { objects = len(a.dueLocked(a.scrubbed)) })
+	return objects
 }
 
 func shuffled(all inventory) []stored {
@@ -149,9 +164,15 @@ func (a *auditor) latest() (audit uint64, all inventory) {
 	return audit, all
 }
 
-func (a *auditor) noteScrubbed(audit uint64) {
-	a.locked(func() { a.scrubbed = audit })
+func (a *auditor) noteScrubbed(s stored, audit uint64) {
+	a.locked(func() { a.scrubbed[s] = sighting{audit, time.Now(), math.MaxInt64} })
 	a.advanced.Raise()
+}
+
+// noteSent counts an upload, whose checksum the store has checked, as a scrub. Or a server that keeps compacting might never end one.
+func (a *auditor) noteSent(f ids.File) {
+	audit, _ := a.latest()
+	a.noteScrubbed(stored{file: f}, audit)
 }
 
 // settle notes a loss, and reports whether the outcome of a read says anything of the object.
@@ -169,12 +190,12 @@ func (a *auditor) keepLooking(ctx context.Context) {
 		var audit uint64
 		var all inventory
 		var unseen []stored
-		a.locked(func() { audit, all, unseen = a.asked, a.inventory, a.unseenLocked() })
+		a.locked(func() { audit, all, unseen = a.asked, a.inventory, a.dueLocked(a.seen) })
 		settled := a.look(ctx, all, unseen)
 		a.locked(func() {
 			for i, s := range unseen {
 				if settled[i] {
-					a.seen[s] = sighting{audit, all[s].Bytes}
+					a.seen[s] = sighting{audit, time.Now(), all[s].Bytes}
 				}
 			}
 		})
@@ -212,27 +233,20 @@ func (a *auditor) open(ctx context.Context, s stored) (io.ReaderAt, error) {
 
 // keepScrubbing works until ctx ends.
 func (a *auditor) keepScrubbing(ctx context.Context) {
-	type reading struct {
-		audit uint64
-		at    time.Time
-	}
-	last := map[stored]reading{}
 	for a.scrubDue.Wait(ctx) == nil {
-		audit, all := a.latest()
-		maps.DeleteFunc(last, func(s stored, _ reading) bool { return all[s].Bytes == 0 })
-		list := shuffled(all) // Or a server that restarts often would never get to the end.
-		list = slices.DeleteFunc(list, func(s stored) bool { return last[s].audit == audit })
-		slices.SortStableFunc(list, func(x, y stored) int { return last[x].at.Compare(last[y].at) })
-		settled := parallel.Map(packsAtOnce, list, func(s stored) bool {
-			now, needed := a.latest()
-			return now == audit && needed[s].Bytes > 0 && a.settle(s, a.scrub(ctx, s, all[s]))
+		var audit uint64
+		var list []stored
+		a.locked(func() {
+			audit, list = a.asked, shuffled(a.inventory) // Or a server that restarts often would never get to the end.
+			list = slices.DeleteFunc(list, func(s stored) bool { return a.scrubbed[s].audit == audit })
+			slices.SortStableFunc(list, func(x, y stored) int { return a.scrubbed[x].at.Compare(a.scrubbed[y].at) })
 		})
-		for i, s := range list {
-			if settled[i] {
-				last[s] = reading{audit, time.Now()}
+		parallel.Each(packsAtOnce, list, func(_ int, s stored) {
+			// A source that does not answer is the restored table's problem, and must not keep its new writes from being confirmed.
+			if now, needed := a.latest(); now == audit && needed[s].Bytes > 0 && (a.settle(s, a.scrub(ctx, s, needed[s])) || s.file.Volume.Offsite()) {
+				a.noteScrubbed(s, audit)
 			}
-		}
-		a.noteScrubbed(audit)
+		})
 	}
 }
 
@@ -259,10 +273,8 @@ type pacedReader struct {
 func (r pacedReader) ReadAt(p []byte, off int64) (int, error) {
 	a := r.auditor
 	n, err := r.ReaderAt.ReadAt(p, off)
-	if err == nil && !a.limiter.AllowN(time.Now(), n) {
-		audit, _ := a.latest()
-		a.noteScrubbed(audit)
-		err = a.limiter.WaitN(r.ctx, n)
+	for err == nil && !a.thorough.Load() && !a.limiter.AllowN(time.Now(), n) {
+		err = backoff.Sleep(r.ctx, lookEvery)
 	}
 	return n, err
 }

@@ -226,6 +226,7 @@ func (s *fileShipper) copy(ctx context.Context, f ids.File, uploads *semaphore.W
 			return refusal
 		}
 		if err = s.upload(ctx, f, from); err == nil {
+			s.auditor.noteSent(f)
 			break
 		}
 	}

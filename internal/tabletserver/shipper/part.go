@@ -60,7 +60,7 @@ func (s *session) ship(ctx context.Context, request *control.ShipRequest) *contr
 	if s.round.id != request.Round {
 		s.round = round{id: request.Round, covered: map[tabletID]bool{}}
 	}
-	s.round.barred, s.round.audit = request.Barred, request.Audit
+	s.round.barred, s.round.audit, s.round.thorough = request.Barred, request.Audit, request.Thorough
 	err := s.shipPart(ctx)
 	unheard := slices.DeleteFunc(slices.Clone(s.round.parts), func(p control.ShippedPart) bool { return slices.Contains(request.Heard, p.Object) })
 	return &control.ShipReply{Parts: unheard, Error: errs.From(err)}
@@ -182,7 +182,7 @@ func (s *session) uploadRows(ctx context.Context, tablets []published) error {
 
 func (s *session) uploadPart(ctx context.Context, tablets []published, through ids.Position, log shippedLog) error {
 	part := offsite.Part{Through: through}
-	shipped := control.ShippedPart{Object: offsite.NewObject(offsite.Parts, s.writer), AuditsBehind: s.round.auditsBehind}
+	shipped := control.ShippedPart{Object: offsite.NewObject(offsite.Parts, s.writer), AuditsBehind: s.round.auditsBehind, Unread: s.auditor.unread()}
 	least := through
 	for _, t := range tablets {
 		span := offsite.Span{Table: t.row.Table, Range: t.row.Range}

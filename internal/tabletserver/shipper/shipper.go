@@ -69,6 +69,7 @@ type round struct {
 	// As in control.ShipRequest and control.ShippedPart.
 	barred              []ids.Volume
 	audit, auditsBehind uint64
+	thorough            bool
 }
 
 // Ship answers control.Ship.

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+)
+
+// The earlier syncs use up what a server may read at once, as the first 256 MiB of a large copy do.
+func TestBugASyncReadsALargeCopyThrough(t *testing.T) {
+	t.Parallel()
+	simulateSites(t, calm(), onRequest, func(s *sites) {
+		s.must(s.admin.CreateTable(s.within(serviceLimit), tern.Schema{Name: "large", Families: []tern.Family{{Name: "f"}}}))
+		value := make([]byte, 6<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		s.must(s.admin.Table("large").Apply(s.within(serviceLimit), []byte("k"), tern.Put("f", nil, 1000, value)))
+		s.must(s.admin.Flush(s.within(serviceLimit), "large"))
+		time.Sleep(3 * time.Second)
+		for range 60 {
+			s.syncCopy()
+		}
+		for name, data := range s.bucket.Objects(s.url + "/files/") {
+			if len(data) > len(value) {
+				data = bytes.Clone(data)
+				data[len(value)-100] ^= 1
+				s.bucket.Set(name, data)
+			}
+		}
+		site := s.requireNewest(s.syncCopy())
+		for row, err := range site.admin.Table("large").Scan(site.within(serviceLimit), tern.All()) {
+			if site.must(err); bytes.Equal(row.Cells[0].Value, value) {
+				return
+			}
+		}
+		t.Error("the restored table lacks its row")
+	})
+}
