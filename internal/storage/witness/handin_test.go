@@ -115,12 +115,45 @@ func TestADamagedNoteIsADoubtWhileItsSegmentMayBeOpen(t *testing.T) {
 	})
 }
 
-// B364. They look like notes that a power cut has torn before they were confirmed.
+// B364.
 func TestBugNotesThatReadAsZerosAreNoDoubt(t *testing.T) {
-	d := disk.NewMemory()
-	must(t, open(t, d.Mount()).Keep(t.Context(), segment(1), progress{5, 5}))
-	d.Damage(func(_ string, data []byte) []byte { return make([]byte, len(data)) })
-	if New(d.Mount(), nil, 0, nil).Load(t.Context()) == nil {
-		testkit.KnownBug(t, 364)("a synced note is gone, and the witness does not know")
+	for name, harm := range map[string]func([]byte) []byte{
+		"all is zeros":             func(data []byte) []byte { return make([]byte, len(data)) },
+		"the last note is zeros":   func(data []byte) []byte { clear(data[recordBytes : 2*recordBytes]); return data },
+		"its end is zeros":         func(data []byte) []byte { clear(data[recordBytes+8:]); return data },
+		"the file is empty":        func([]byte) []byte { return nil },
+		"the last note is cut off": func(data []byte) []byte { return data[:recordBytes] },
+		"the first note is cut":    func(data []byte) []byte { return data[:8] },
+	} {
+		d := disk.NewMemory()
+		book := open(t, d.Mount())
+		must(t, book.Keep(t.Context(), segment(1), progress{5, 5}))
+		must(t, book.Keep(t.Context(), segment(1), progress{9, 9}))
+		d.Damage(func(_ string, data []byte) []byte { return harm(data) })
+		if New(d.Mount(), nil, 0, nil).Load(t.Context()) == nil {
+			t.Errorf("%s, and the witness does not know", name)
+		}
 	}
+}
+
+// A recovery would wait for an absent machine.
+func TestAPowerCutDuringANoteIsNoDoubt(t *testing.T) {
+	random := testkit.Rand(t)
+	synctest.Test(t, func(t *testing.T) {
+		for i := range 300 {
+			d := disk.NewMemory()
+			book := open(t, d.Mount())
+			for seq := range i % 10 {
+				must(t, book.Keep(t.Context(), segment(seq), progress{5, 5}))
+			}
+			resume := d.Stall()
+			go func() { _ = book.Keep(t.Context(), segment(10), progress{9, 9}) }()
+			synctest.Wait()
+			d.Crash(random)
+			resume()
+			if found := open(t, d.Mount()).held; len(found) < i%10 {
+				t.Fatalf("%d of %d notes are left", len(found), i%10)
+			}
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ import (
 // The format is in docs/formats/store.md.
 const (
 	journalName = "witness.%d.notes"
+	// draftName is that of a file until all of it is durable.
+	draftName = "witness.draft"
 	// namedNote is how cluster version 2 kept a note: as the name of an empty file.
 	namedNote = "witness.%d.%d.%d.%s"
 
@@ -25,8 +28,11 @@ const (
 	// recordBytes divides a sector, so a power cut tears no record that was synced before.
 	recordBytes = 64
 	checksumAt  = recordBytes - 4
-	// A file is replaced at fileBytes, unless half of it is still needed.
-	fileBytes = 256 << 10
+	fileSizeAt  = 48
+	// A file has fileBytes from the start, or twice what its first notes take.
+	fileBytes = 64 << 10
+	// blank fills the room for later notes. So no power cut leaves zeros, or a short file: those are always damage.
+	blank = 0xa5
 )
 
 // journal is an append-only file of notes, and the files that it has yet to replace. It is not safe for concurrent use.
@@ -39,9 +45,11 @@ type journal struct {
 	number uint64   // Of the latest.
 	open   bool     // The last has all notes that are needed, and no write to it has failed.
 	size   int64    // Of that file.
+	used   int64    // The rest of it is blank.
 }
 
-func encode(batch notes) []byte {
+// encode is given the size of the file that the records are for.
+func encode(batch notes, fileSize int64) []byte {
 	data := make([]byte, 0, len(batch)*recordBytes)
 	for segment, synced := range batch {
 		record := make([]byte, recordBytes)
@@ -52,6 +60,7 @@ func encode(batch notes) []byte {
 		for i, bytes := range synced {
 			binary.LittleEndian.PutUint64(record[24+8*i:], uint64(bytes))
 		}
+		binary.LittleEndian.PutUint64(record[fileSizeAt:], uint64(fileSize))
 		binary.LittleEndian.PutUint32(record[checksumAt:], crc32.ChecksumIEEE(record[:checksumAt]))
 		data = append(data, record...)
 	}
@@ -60,17 +69,23 @@ func encode(batch notes) []byte {
 
 var errDamaged = errors.New("a note in it is damaged")
 
-// decode reads each record alone. It passes over one that lacks its end, which a power cut leaves of a note that was never confirmed.
+// decode reads each record alone. It passes over one whose end is blank, which a power cut leaves of a note that was never confirmed.
 func decode(data []byte, into notes) (damage error) {
+	if len(data) == 0 {
+		return errDamaged
+	}
 	for record := range slices.Chunk(data, recordBytes) {
 		if len(record) < recordBytes || binary.LittleEndian.Uint32(record[checksumAt:]) != crc32.ChecksumIEEE(record[:checksumAt]) {
-			if len(record) == recordBytes && record[recordBytes-1] != 0 {
+			if len(record) < recordBytes || record[recordBytes-1] != blank {
 				damage = errDamaged
 			}
 			continue
 		}
 		if record[0] != recordVersion {
 			return fmt.Errorf("it has format version %d, and this program knows only %d: run the version that wrote it", record[0], recordVersion)
+		}
+		if binary.LittleEndian.Uint64(record[fileSizeAt:]) > uint64(len(data)) {
+			damage = errDamaged
 		}
 		file := ids.File{
 			Volume: ids.Volume(binary.LittleEndian.Uint32(record[4:])),
@@ -109,6 +124,8 @@ func (j *journal) load(into notes, giveUp bool) (failures error) {
 		if segment, synced, ok := parseNamedNote(e.Name); ok {
 			into.add(segment, synced)
 			j.names = slices.Insert(j.names, 0, e.Name)
+		} else if e.Name == draftName {
+			j.remove([]string{draftName})
 		} else if fmt.Sprintf(journalName, number) == e.Name {
 			j.number = max(j.number, number)
 			if err := j.read(e, into); err != nil && !giveUp {
@@ -131,20 +148,25 @@ func (j *journal) read(e disk.Entry, into notes) error {
 	return errors.Join(err, decode(data, into))
 }
 
-// takesMore reports whether append may be called, while so many notes are needed.
-func (j *journal) takesMore(needed int) bool {
-	return j.open && j.size < max(fileBytes, 2*int64(needed)*recordBytes)
+// takes reports whether append may be called with a batch.
+func (j *journal) takes(batch notes) bool {
+	return j.open && j.used+int64(len(batch))*recordBytes <= j.size
 }
 
 // append is not to be called again after an error: a later sync might pass over what was lost.
 func (j *journal) append(batch notes) error {
-	name, data := j.names[len(j.names)-1], encode(batch)
+	data := encode(batch, j.size)
+	err := j.write(j.names[len(j.names)-1], data, j.used)
+	j.open, j.used = err == nil, j.used+int64(len(data))
+	return err
+}
+
+func (j *journal) write(name string, data []byte, at int64) error {
 	f, err := j.folder.Edit(name)
 	if err == nil {
-		_, err = f.WriteAt(data, j.size)
+		_, err = f.WriteAt(data, at)
 		err = errors.Join(err, f.Sync(), f.Close())
 	}
-	j.open, j.size = err == nil, j.size+int64(len(data))
 	return j.failed(name, err)
 }
 
@@ -154,18 +176,19 @@ func (j *journal) replace(all notes) error {
 		return errors.New("the folder of notes cannot be listed")
 	}
 	j.number++
-	name, earlier := fmt.Sprintf(journalName, j.number), j.names
-	j.names, j.size = []string{name}, 0
-	err := j.append(all)
+	j.open, j.used = false, int64(len(all))*recordBytes
+	j.size = max(fileBytes, 2*j.used)
+	name := fmt.Sprintf(journalName, j.number)
+	err := j.write(draftName, append(encode(all, j.size), bytes.Repeat([]byte{blank}, int(j.size-j.used))...), 0)
 	if err == nil {
-		err = j.failed(name, j.folder.SyncNames())
+		err = j.failed(name, j.folder.Rename(draftName, name), j.folder.SyncNames())
 	}
 	if err != nil {
-		j.clear()
-		j.names = earlier
+		j.remove([]string{draftName, name})
 		return err
 	}
-	j.remove(earlier)
+	j.remove(j.names)
+	j.names, j.open = []string{name}, true
 	return nil
 }
 

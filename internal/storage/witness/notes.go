@@ -103,7 +103,7 @@ func (b *Book) Keep(ctx context.Context, segment storefmt.Name, synced [registry
 	}
 	b.mu.Lock()
 	batch, upTo, save := b.unsaved, b.asked, b.journal.append
-	if b.unsaved = (notes{}); !b.journal.takesMore(len(b.held)) {
+	if b.unsaved = (notes{}); !b.journal.takes(batch) {
 		batch, save = maps.Clone(b.held), b.journal.replace
 	}
 	b.mu.Unlock()

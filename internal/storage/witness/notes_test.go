@@ -143,8 +143,8 @@ func TestNotesOfEarlierVersionsAreReadAndLeaveNoFileOnceHandedIn(t *testing.T) {
 
 func TestGolden(t *testing.T) {
 	want, got := notes{segment(12): {1 << 33, 0, 4096}}, notes{}
-	golden := testkit.Golden(t, "testdata/witness.1.notes", encode(want))
-	if must(t, decode(golden, got)); !maps.Equal(got, want) || !bytes.Equal(golden, encode(want)) {
+	golden := testkit.Golden(t, "testdata/witness.1.notes", encode(want, 0))
+	if must(t, decode(golden, got)); !maps.Equal(got, want) || !bytes.Equal(golden, encode(want, 0)) {
 		t.Errorf("the file has %v", got)
 	}
 }
@@ -157,7 +157,7 @@ func FuzzDamagedJournal(f *testing.F) {
 	f.Fuzz(func(t *testing.T, damage []byte) {
 		hole, got := make([]byte, recordBytes), notes{}
 		copy(hole, damage)
-		err := decode(slices.Concat(hole, encode(notes{segment(1): {1, 2, 3}}), damage), got)
+		err := decode(slices.Concat(hole, encode(notes{segment(1): {1, 2, 3}}, 0), damage), got)
 		if (err == nil || errors.Is(err, errDamaged)) && got[segment(1)][2] < 3 {
 			t.Errorf("the notes are %v", got)
 		}
