@@ -172,7 +172,7 @@ func writing(_ context.Context, in *incarnation, _ *rpc.None) (*control.WritingR
 	if in.ctx.Err() != nil {
 		return nil, errs.New(errs.NotServing, "incarnation %d has ended", in.owner.Incarnation)
 	}
-	return &control.WritingReply{Next: next, Open: open, Receivers: receivers}, nil
+	return &control.WritingReply{First: in.creator.First(), Next: next, Open: open, Receivers: receivers}, nil
 }
 
 func (s *server) open(ctx context.Context, in *incarnation, request *control.OpenRequest) (*rpc.None, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -131,6 +132,12 @@ func TestACloneKeepsTheFilesOfServersThatItsOriginalStartedLater(t *testing.T) {
 	newer := bucket.Files(".sorted")
 	if maps.DeleteFunc(newer, func(name string, _ int64) bool { _, old := older[name]; return old }); len(newer) == 0 {
 		t.Fatal("the clone has written no file")
+	}
+	for name := range newer { // B384: the original's server began at a Seq near this one's.
+		near, _ := storefmt.ParseName(filepath.Base(name))
+		near.File.Seq -= 1000
+		r.must(objects.Put(r.ctx, near.String(), []byte("the original's")))
+		originals = append(originals, near.String())
 	}
 	r.must(r.client.DropTable(r.ctx, "u"))
 	r.eventually(func() error {

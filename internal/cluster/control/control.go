@@ -188,8 +188,9 @@ type OrderReply struct {
 
 // WritingReply covers the files numbered Open, and all from Next on.
 type WritingReply struct {
-	Next uint64
-	Open []uint64
+	First uint64 `cbor:",omitempty"` // The number with which the server began. Zero if it does not say.
+	Next  uint64
+	Open  []uint64
 	// Receivers have been offered tablets of this server, and their claims could still land.
 	Receivers []ids.Incarnation `cbor:",omitempty"`
 }

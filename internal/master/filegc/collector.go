@@ -95,15 +95,15 @@ type Collector struct {
 
 	// condemned says since when files in the bucket have been found to be garbage. Only collect uses it.
 	condemned map[ids.File]time.Time
-	// nextSeqs has what the servers of this term have last said of their files' names. Only collect uses it.
-	nextSeqs map[ids.Incarnation]uint64
+	// writers has what the servers of this term have last said of their files' names. Only collect uses it.
+	writers map[ids.Incarnation]*control.WritingReply
 }
 
 // Start collects for the rest of the term, with at least a pause between two rounds.
 func Start(term *lead.Term, servers *servermgr.Manager, k *replication.Manager, config Config) *Collector {
 	c := &Collector{Term: term, Config: config, began: time.Now(), serverMgr: servers, replicationMgr: k,
 		heard: map[heardFrom]bool{}, condemned: map[ids.File]time.Time{}}
-	c.nextSeqs = map[ids.Incarnation]uint64{}
+	c.writers = map[ids.Incarnation]*control.WritingReply{}
 	c.last.Store(new(wire.Collection))
 	c.Repeat("collecting garbage", c.Pause, c.collect)
 	c.Repeat("looking for a clone of the cluster", c.Pause, func(ctx context.Context) error { // A round may be held, or rest for minutes.

@@ -20,8 +20,6 @@ const (
 	vouchWaitLimit = 3 * time.Second
 	// longestHoldStep is the most of a hold that goes uncounted when the leader changes.
 	longestHoldStep = time.Minute
-	// ownSeqs is more files than a server makes during a hold, and a millionth of the Seqs with which one may begin.
-	ownSeqs = 1 << 28
 	// maxDueFiles keeps a registry.Due within 150 KB.
 	maxDueFiles = 8192
 )
@@ -47,20 +45,20 @@ func (c *Collector) holdBack(h *holding, garbage []ids.File, sizes map[ids.File]
 // noteWriters takes the replies of askWriters.
 func (c *Collector) noteWriters(hold registry.Hold, writers []ids.Incarnation, replies []*control.WritingReply) {
 	if hold.Left == 0 {
-		clear(c.nextSeqs)
+		clear(c.writers)
 	}
 	for i, reply := range replies {
 		if reply != nil {
-			c.nextSeqs[writers[i]] = reply.Next
+			c.writers[writers[i]] = reply
 		}
 	}
 }
 
 // writtenSinceBoot reports whether a file is known to be this cluster's alone. A late incarnation does not show that, since
-// an original goes on giving out the same IDs as its clone. But each of their servers begins its Seqs at random.
+// an original goes on giving out the same IDs as its clone. So a server must have said that it gave out that very name.
 func (c *Collector) writtenSinceBoot(f ids.File, hold registry.Hold) bool {
-	next, heard := c.nextSeqs[f.Writer]
-	return f.Writer > hold.Through && heard && max(f.Seq, next)-min(f.Seq, next) < ownSeqs
+	w, heard := c.writers[f.Writer]
+	return f.Writer > hold.Through && heard && w.First != 0 && w.First <= f.Seq && f.Seq < w.Next
 }
 
 // listDue follows a whole round. Once the last list has gone, it lists the largest garbage that is held, so

@@ -21,6 +21,7 @@ const firstSeqsInBucket = 1 << 48
 type Creator struct {
 	client      *Client
 	incarnation ids.Incarnation
+	first       uint64
 
 	mu   sync.Mutex // Guards the fields below.
 	next uint64
@@ -33,13 +34,14 @@ func (c *Client) NewCreator(incarnation ids.Incarnation) *Creator {
 	if c.BucketURL() != "" { // A copy of the cluster gives out the same incarnations, and must not overwrite this one's files.
 		first += rand.N[uint64](firstSeqsInBucket)
 	}
-	return &Creator{client: c, incarnation: incarnation, next: first, open: map[uint64]struct{}{}}
+	return &Creator{client: c, incarnation: incarnation, first: first, next: first, open: map[uint64]struct{}{}}
 }
 
 // NewOffsiteCreator is NewCreator for a cluster that has an off-site copy, in which its files' names must be as unique as in a bucket.
 func (c *Client) NewOffsiteCreator(incarnation ids.Incarnation) *Creator {
 	creator := c.NewCreator(incarnation)
-	creator.next = 1 + rand.N[uint64](firstSeqsInBucket)
+	creator.first = 1 + rand.N[uint64](firstSeqsInBucket)
+	creator.next = creator.first
 	return creator
 }
 
@@ -100,6 +102,9 @@ func (c *Creator) begin(volume ids.Volume) *Writer {
 	c.open[w.name.Seq] = struct{}{}
 	return w
 }
+
+// First returns the Seq of the first name that it gives out.
+func (c *Creator) First() uint64 { return c.first }
 
 // Writing tells which files may yet enter the catalog: those with a Seq of next or
 // more, and those in open, which is sorted.
