@@ -110,9 +110,9 @@ func (c *Client) RestoreTable(ctx context.Context, table, backup string, o Resto
 //	// Put stores data durably, whole or not at all. A name may have slashes.
 //	Put(ctx context.Context, name string, data []byte) error
 //
-// If two jobs may be given one place at once, it needs a third, or the later may replace a copy that was confirmed:
+// Two backups that are copied to one place at once may both be refused. One of them succeeds if it has a third:
 //
-//	// PutNew is Put, except that it leaves a file that exists as it is.
+//	// PutNew is Put, except that it leaves a file that exists as it is, and then returns fs.ErrExist.
 //	PutNew(ctx context.Context, name string, data []byte) error
 type Place = archive.Place
 

@@ -80,16 +80,20 @@ func (b *bucketPlace) Get(ctx context.Context, name string, limit int) (data []b
 }
 
 func (b *bucketPlace) Put(ctx context.Context, name string, data []byte) error {
+	return b.store(ctx, b.Bucket.Put, name, data)
+}
+
+func (b *bucketPlace) PutNew(ctx context.Context, name string, data []byte) error {
+	return b.store(ctx, b.Bucket.PutNew, name, data)
+}
+
+func (b *bucketPlace) store(ctx context.Context, put func(context.Context, string, []byte) error, name string, data []byte) error {
 	return b.patiently(ctx, func() error {
-		if err := b.Bucket.Put(ctx, name, data); err != nil || len(data) == 0 {
+		if err := put(ctx, name, data); err != nil || len(data) == 0 {
 			return err
 		}
 		return b.ReadBack(ctx, name, int64(len(data)), data)
 	})
-}
-
-func (b *bucketPlace) PutNew(ctx context.Context, name string, data []byte) error {
-	return b.patiently(ctx, func() error { return b.Bucket.PutNew(ctx, name, data) })
 }
 
 func (b *bucketPlace) patiently(ctx context.Context, request func() error) error {

@@ -31,7 +31,7 @@ func WriteShared(path string, data []byte, mode fs.FileMode) error {
 	return throughOwnDraft(path, data, mode, os.Rename)
 }
 
-// WriteNew is WriteShared, except that it leaves a file that exists as it is.
+// WriteNew is WriteShared, except that it leaves a file that exists as it is, and then fails with fs.ErrExist.
 func WriteNew(path string, data []byte, mode fs.FileMode) error {
 	return throughOwnDraft(path, data, mode, func(draft, path string) error {
 		err := os.Link(draft, path)
@@ -39,9 +39,6 @@ func WriteNew(path string, data []byte, mode fs.FileMode) error {
 			if err = writeDraft(path, func(string) []byte { return nil }, mode); err == nil {
 				err = os.Rename(draft, path)
 			}
-		}
-		if errors.Is(err, fs.ErrExist) {
-			return nil
 		}
 		return err
 	})

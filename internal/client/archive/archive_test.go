@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -68,6 +69,13 @@ func (p *place) Get(_ context.Context, name string, limit int) (data []byte, err
 
 func (p *place) Put(_ context.Context, name string, data []byte) error {
 	return p.call(name, &p.puts, func() error { p.files[name] = bytes.Clone(data); return nil })
+}
+
+func (p *place) PutNew(ctx context.Context, name string, data []byte) error {
+	if _, err := p.Get(ctx, name, 1); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return p.Put(ctx, name, data)
 }
 
 func isPiece(name string) bool { return len(filepath.Base(name)) == 2*sha256.Size }

@@ -41,7 +41,7 @@ type Place interface {
 // SharedPlace is a Place that can tell which of two jobs came first.
 type SharedPlace interface {
 	Place
-	// PutNew is Put, except that it leaves a file that exists as it is.
+	// PutNew is Put, except that it leaves a file that exists as it is, and then returns an error that matches fs.ErrExist.
 	PutNew(ctx context.Context, name string, data []byte) error
 }
 

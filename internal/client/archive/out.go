@@ -54,17 +54,7 @@ func (j *Job) finish(ctx context.Context, m *manifest, sealed []byte) error {
 	if done, err := j.finished(ctx, m); done || err != nil {
 		return err
 	}
-	shared, ok := j.Place.(SharedPlace)
-	if !ok {
-		return j.Place.Put(ctx, manifestName, sealed)
-	}
-	if err := shared.PutNew(ctx, manifestName, sealed); err != nil {
-		return err
-	}
-	if done, err := j.finished(ctx, m); done || err != nil {
-		return err
-	}
-	return errs.New(errs.Unreachable, "the place took the file %s, and does not have it: check what is in front of it", manifestName)
+	return j.putManifest(ctx, m, sealed)
 }
 
 // finished reports whether the place has this backup's manifest. It fails if it has another's, or what may be one.

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"net"
 	"net/http"
@@ -192,20 +193,26 @@ func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
 	return b.explain("writing", name, b.writes.pass(ctx, len(data) >= largeWriteBytes, func(ctx context.Context) error { return b.put(ctx, name, data) }))
 }
 
-// PutNew is Put, except that it leaves an object that exists as it is, if the store has conditional writes.
+// PutNew is Put, except that it fails with fs.ErrExist if the object exists and the store has conditional writes.
 func (b *Bucket) PutNew(ctx context.Context, name string, data []byte) error {
-	return b.explain("writing", name, b.writes.pass(ctx, len(data) >= largeWriteBytes, func(ctx context.Context) error {
+	var exists error
+	err := b.writes.pass(ctx, len(data) >= largeWriteBytes, func(ctx context.Context) error {
 		var onlyNew minio.PutObjectOptions
 		onlyNew.SetMatchETagExcept("*")
 		switch err := b.putWith(ctx, name, data, onlyNew); minio.ToErrorResponse(err).StatusCode {
 		case http.StatusPreconditionFailed:
+			exists = fs.ErrExist
 			return nil
 		case http.StatusNotImplemented:
 			return b.put(ctx, name, data)
 		default:
 			return err
 		}
-	}))
+	})
+	if err != nil {
+		return b.explain("writing", name, err)
+	}
+	return exists
 }
 
 func (b *Bucket) put(ctx context.Context, name string, data []byte) error {
