@@ -50,6 +50,11 @@ func (c *Client) AlterTable(ctx context.Context, r *wire.AlterTableRequest) (*sc
 		if _, err := consent(ctx, table); err != nil {
 			return nil, err
 		}
+		if r.Protected != nil && *r.Protected && !table.Protected {
+			if err := c.canProtect(ctx, r.Name); err != nil {
+				return nil, err
+			}
+		}
 		aimed := *r
 		aimed.ID, aimed.Version = table.ID, table.Version
 		return toLeader(ctx, c, wire.AlterTable, &aimed, once)

@@ -126,6 +126,20 @@ func TestDataThatACrashOfVersion5LeftOpens(t *testing.T) {
 	c.mustSurvive()
 }
 
+// A node of 0.1.0 would let a drop that is under way empty the table afterwards.
+func TestBugNoProtectionIsConfirmedThatAnEarlierNodeWouldIgnore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{binary: testkit.EarlierProgram(t, testkit.Version5Commit)})
+	c.createTable("t")
+	c.binary = currentBinary(t)
+	protect := []string{"table", "alter", "t", "--protected"}
+	for _, next := range [][]string{{"master1"}, c.members[1:]} {
+		mustSay(c, "upgrade every node", append(protect, "--timeout", "1s")...)
+		c.restart(next...)
+	}
+	c.must("protecting the table", c.within(timeout, func() error { return c.tern(protect...) }))
+}
+
 // Each program leads servers of both, and tablets move both ways between them.
 func rollWhileCellsExpire(t *testing.T, commit string) {
 	t.Parallel()

@@ -89,7 +89,7 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Admin, Table: request.(*AlterTableRequest).Name}
 	case string(DropRows), string(CancelDrops):
 		return Need{Right: access.Admin, Table: request.(*DropRowsRequest).Name}
-	case string(DropTable), string(DropTicket), string(Flush), string(Compact):
+	case string(CanProtect), string(DropTable), string(DropTicket), string(Flush), string(Compact):
 		return Need{Right: access.Admin, Table: request.(*TableName).Name}
 	case string(Split), string(Move), string(Merge):
 		return Need{Right: access.Admin, Table: request.(*TabletRequest).Name}
