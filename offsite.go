@@ -69,11 +69,21 @@ func (c *Client) RestoreOffsite(ctx context.Context, table, source string, befor
 
 // ReleaseOffsite succeeds once the cluster needs nothing of the copy that it was founded from, and has no pin there.
 func (c *Client) ReleaseOffsite(ctx context.Context) error {
-	return classified(c.inner.ReleaseSources(ctx))
+	return classified(c.inner.ReleaseSources(ctx, false))
+}
+
+// ForceReleaseOffsite is ReleaseOffsite for a cluster that Tern 0.1.0 founded. Copies that it left under that version may no longer restore.
+func (c *Client) ForceReleaseOffsite(ctx context.Context) error {
+	return classified(c.inner.ReleaseSources(ctx, true))
 }
 
 // UnpinOffsite deletes one of the pins in an [OffsiteStatus]. If the cluster that made it still runs, that may lose data.
 // It is refused while a point in the copy of that cluster needs the pin.
 func (c *Client) UnpinOffsite(ctx context.Context, pin string) error {
-	return classifiedWrite(c.inner.DeletePin(ctx, pin))
+	return classifiedWrite(c.inner.DeletePin(ctx, pin, false))
+}
+
+// ForceUnpinOffsite is UnpinOffsite for a pin that Tern 0.1.0 made. Copies that its cluster wrote under that version may no longer restore.
+func (c *Client) ForceUnpinOffsite(ctx context.Context, pin string) error {
+	return classifiedWrite(c.inner.DeletePin(ctx, pin, true))
 }

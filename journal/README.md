@@ -767,3 +767,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2378](2378-b378-an-idle-tablet-is-measured-amid-noise.md) B378: an idle tablet's memory is measured amid other work
 - [2379](2379-b379-sync-confirmed-unread-objects.md) B379: `sync` confirmed a point whose objects it had not read
 - [2383](2383-b383-clones-hid-each-others-points.md) B383: a clone hid, and later collected, a point that the other had confirmed
+- [2384](2384-b384-a-clone-guessed-which-files-were-its-own.md) B384: a clone deleted a file of its original whose number was near its own
+- [2381](2381-b381-two-copies-without-conditional-writes.md) B381: without conditional writes, two `copy-out`s to one place both succeeded
+- [2380](2380-b380-a-pin-without-claims-passed-for-unneeded.md) B380: a pin from 0.1.0 passed for unneeded
+- [2382](2382-b382-protection-during-an-upgrade.md) B382: a protection was confirmed that nodes of 0.1.0 would ignore

@@ -33,11 +33,11 @@ func (c *Client) RestoreFromPoint(ctx context.Context, r *wire.RestoreFromPointR
 }
 
 // ReleaseSources gives up the copy that the cluster was founded from.
-func (c *Client) ReleaseSources(ctx context.Context) error {
-	return onlyError(toLeader(ctx, c, wire.ReleaseSources, &rpc.None{}, repeatable))
+func (c *Client) ReleaseSources(ctx context.Context, force bool) error {
+	return onlyError(toLeader(ctx, c, wire.ReleaseSources, &wire.ReleaseRequest{Force: force}, repeatable))
 }
 
 // DeletePin deletes another cluster's pin in this one's copy.
-func (c *Client) DeletePin(ctx context.Context, name string) error {
-	return onlyError(toLeader(ctx, c, wire.DeletePin, &wire.PinName{Name: name}, once))
+func (c *Client) DeletePin(ctx context.Context, name string, force bool) error {
+	return onlyError(toLeader(ctx, c, wire.DeletePin, &wire.PinName{Name: name, Force: force}, once))
 }

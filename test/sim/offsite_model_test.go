@@ -26,8 +26,9 @@ const (
 // sites is a cluster with an off-site copy, and those that are founded from that.
 type sites struct {
 	*trial
-	url      string
-	recorded *recorded
+	url         string
+	recorded    *recorded
+	earlierPins bool // Foundings name their pins as 0.1.0 did.
 
 	mu     sync.Mutex
 	others []*trial
@@ -95,7 +96,9 @@ func (s *sites) found(b *world.Bucket, from offsite.Choice, gap time.Duration) *
 	o := calm()
 	o.Masters, o.Servers, o.BufferBytes, o.seed = 1, 2, s.BufferBytes, s.seed
 	o.bucket, o.restoring, o.clusterID = b, restoring, fmt.Sprint("SITE", len(s.others)+2)
-	restoring.Source.Pin = offsite.NewPin(o.clusterID)
+	if restoring.Source.Pin = offsite.NewPin(o.clusterID); s.earlierPins {
+		restoring.Source.Pin = "pins/" + o.clusterID + "-K2M7QX4A"
+	}
 	s.diary.add("FOUNDING %s FROM %s/%s", o.clusterID, from.URL, restoring.Source.Original)
 	site := &trial{cluster: startCluster(s.t, s.diary, o), setting: o, record: s.record}
 	s.others = append(s.others, site)

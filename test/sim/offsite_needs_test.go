@@ -140,6 +140,29 @@ func TestBugNoPinIsDeletedWhileAnotherCopyNeedsIt(t *testing.T) {
 	}
 }
 
+func TestBugAPinFromBeforeClaimsIsNotTakenForUnneeded(t *testing.T) {
+	t.Parallel()
+	simulateSites(t, calm(), onRequest, func(s *sites) {
+		s.earlierPins = true
+		second, left, point := s.foundUnfetched()
+		second.awaitFetched()
+		second.moveCopy(onRequest)
+		s.syncCopy()
+		pin := s.offsiteStatus().Pins[0]
+		s.deleteFolder(s.url + "/" + pin + ".for-") // 0.1.0 wrote no claim.
+		for _, err := range []error{second.admin.ReleaseOffsite(second.within(serviceLimit)), s.admin.UnpinOffsite(s.within(serviceLimit), pin)} {
+			if !errors.Is(err, tern.ErrRefused) || !strings.Contains(err.Error(), "--force") {
+				t.Fatalf("while the copy that was left needs the pin, it says: %v", err)
+			}
+		}
+		s.recorded.require(s.restore(s.bucket.Clone(), offsite.Choice{URL: left}), recordedTable, point)
+		s.must(second.admin.ForceReleaseOffsite(second.within(serviceLimit)))
+		if pins := s.bucket.Objects(s.url + "/pins/"); len(pins) > 0 {
+			t.Errorf("%d pins are left", len(pins))
+		}
+	})
+}
+
 func TestBugNoPointRestsOnAPinThatHasGone(t *testing.T) {
 	t.Parallel()
 	simulateSites(t, calm(), onRequest, func(s *sites) {

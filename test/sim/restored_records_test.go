@@ -201,3 +201,20 @@ func expectCell(st *stage, table, family string) {
 		st.must(fmt.Errorf("the acknowledged cell is %q", value))
 	}
 }
+
+// The restore loses a log's roll, and its server is recovered before any storage node has looked at the records.
+func TestBugNoLogIsRecoveredByRestoredRecords(t *testing.T) {
+	onStage(t, oldRecordsSetting(), func(st *stage) {
+		st.put("a", "earlier")
+		heal := st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd})
+		defer heal()
+		old := st.CopyEtcd()
+		oldRecordsWrite(st)
+		oldRecordsBump(st, old)()
+		st.RestartEtcd(old, func(kv.Store) {})
+		restartServers(st)
+		if got, err := get(st.within(10*time.Second), st.admin, "a"); err == nil && got != "acknowledged" {
+			t.Errorf("the acknowledged note is %q", got)
+		}
+	})
+}

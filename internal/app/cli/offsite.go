@@ -30,21 +30,40 @@ If the site is lost, 'tern init --from' founds a cluster that serves the newest 
 			func(ctx context.Context, c *tern.Client, out *output, _ []string) error {
 				return out.done(c.StopOffsite(ctx), "Stopped the off-site copy. 'tern offsite start' with the same URL resumes it.")
 			}),
-		a.clientCommand(&cobra.Command{
-			Use: "release", Short: "Give up the copy that this cluster was founded from, unless it is needed", Example: "  tern offsite release",
-		}, func(ctx context.Context, c *tern.Client, out *output, _ []string) error {
-			return out.done(c.ReleaseOffsite(ctx), "This cluster no longer needs the copy that it was founded from.")
-		}),
-		a.clientCommand(&cobra.Command{
-			Use:   "unpin PIN",
-			Short: "Delete the pin of a cluster that was founded from this copy, and is gone",
-			Long: `Delete a pin that 'tern offsite status' lists, so that its point can be collected.
+		a.releaseOffsiteCommand(), a.unpinOffsiteCommand())
+}
+
+const forcePinUsage = "delete a pin from Tern 0.1.0, though a copy that its cluster has left may need it"
+
+func (a *app) releaseOffsiteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "release", Short: "Give up the copy that this cluster was founded from, unless it is needed", Example: "  tern offsite release"}
+	force := cmd.Flags().Bool("force", false, forcePinUsage)
+	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, _ []string) error {
+		release := c.ReleaseOffsite
+		if *force {
+			release = c.ForceReleaseOffsite
+		}
+		return out.done(release(ctx), "This cluster no longer needs the copy that it was founded from.")
+	})
+}
+
+func (a *app) unpinOffsiteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "unpin PIN",
+		Short: "Delete the pin of a cluster that was founded from this copy, and is gone",
+		Long: `Delete a pin that 'tern offsite status' lists, so that its point can be collected.
 If the cluster that made it still runs, that loses whatever it has yet to fetch.
 It is refused while a point in the copy of that cluster needs the pin.`,
-			Example: "  tern offsite unpin pins/4DJQ7ZP2LRM6XWCVTN3BHKA5YE-K2M7QX4A",
-		}, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
-			return out.done(c.UnpinOffsite(ctx, args[0]), "Deleted %s.", args[0])
-		}))
+		Example: "  tern offsite unpin pins/4DJQ7ZP2LRM6XWCVTN3BHKA5YE-K2M7QX4A-c",
+	}
+	force := cmd.Flags().Bool("force", false, forcePinUsage)
+	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
+		unpin := c.UnpinOffsite
+		if *force {
+			unpin = c.ForceUnpinOffsite
+		}
+		return out.done(unpin(ctx, args[0]), "Deleted %s.", args[0])
+	})
 }
 
 func (a *app) startOffsiteCommand() *cobra.Command {

@@ -21,13 +21,20 @@ const (
 	pinsFolder = "pins/"
 	// claimMark is between the name of a pin and the rest of its claim's.
 	claimMark = ".for-"
+	// claimedSuffix ends the name of a pin whose cluster writes claims.
+	claimedSuffix = "-c"
 )
 
 // ErrNeeded says that a pin must stay.
 var ErrNeeded = errors.New("the copy is still needed")
 
 // NewPin returns a name for a pin of a cluster.
-func NewPin(cluster string) string { return pinsFolder + cluster + "-" + rand.Text()[:8] }
+func NewPin(cluster string) string {
+	return pinsFolder + cluster + "-" + rand.Text()[:8] + claimedSuffix
+}
+
+// PredatesClaims reports whether points may name a pin although their copy has no claim beside it.
+func PredatesClaims(pin string) bool { return !strings.HasSuffix(pin, claimedSuffix) }
 
 // PinOf returns the pin that a claim is about, and a pin as it is.
 func PinOf(name string) string {

@@ -20,8 +20,11 @@ import (
 
 func needed(why string) error { return errs.New(errs.Precondition, "%w: %s", offsite.ErrNeeded, why) }
 
+var errUnclaimed = needed("its pin is from Tern 0.1.0, which did not record which copies name a pin. " +
+	"If every other copy that the pin's cluster has written is given up, add --force")
+
 // ReleaseSources answers wire.ReleaseSources. That takes a person, since a clone of this cluster would share its pins.
-func (m *Manager) ReleaseSources(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
+func (m *Manager) ReleaseSources(ctx context.Context, request *wire.ReleaseRequest) (*rpc.None, error) {
 	source, err := m.Registry.Source(ctx, ids.FirstOffsite)
 	switch {
 	case errs.Is(err, errs.NotFound):
@@ -44,26 +47,26 @@ func (m *Manager) ReleaseSources(ctx context.Context, _ *rpc.None) (*rpc.None, e
 		return nil, err
 	}
 	// A table that was restored from one of this cluster's points may have a pin there too.
-	return nil, m.release(ctx, func(s registry.Source) bool { return foundedFrom(all, s.URL) })
+	return nil, m.release(ctx, request.Force, func(s registry.Source) bool { return foundedFrom(all, s.URL) })
 }
 
 // releaseOwnSources deletes the pins that RestoreTable has made, once they are not needed.
 func (m *Manager) releaseOwnSources(ctx context.Context) error {
-	if err := m.release(ctx, func(s registry.Source) bool { return !ofFounding(s) }); !errors.Is(err, offsite.ErrNeeded) {
+	if err := m.release(ctx, false, func(s registry.Source) bool { return !ofFounding(s) }); !errors.Is(err, offsite.ErrNeeded) {
 		return err
 	}
 	return nil
 }
 
 // release deletes the pins of the chosen sources that no row and no point needs. It fails with offsite.ErrNeeded if some are left.
-func (m *Manager) release(ctx context.Context, chosen func(registry.Source) bool) error {
+func (m *Manager) release(ctx context.Context, force bool, chosen func(registry.Source) bool) error {
 	// No import is under way while they are listed, so only the rows that exist by then can name them.
 	if err := m.importing.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	sources, err := m.Registry.Sources(ctx)
+	all, err := m.Registry.Sources(ctx)
 	m.importing.Release(1)
-	sources = slices.DeleteFunc(sources, func(s registry.Source) bool { return s.Released || !chosen(s) })
+	sources := slices.DeleteFunc(slices.Clone(all), func(s registry.Source) bool { return s.Released || !chosen(s) })
 	if err != nil || len(sources) == 0 {
 		return err
 	}
@@ -74,6 +77,9 @@ func (m *Manager) release(ctx context.Context, chosen func(registry.Source) bool
 	var left error
 	for _, source := range slices.Backward(sources) {
 		err := needs[source.Volume]
+		if err == nil && !force && offsite.PredatesClaims(source.Pin) && foundedFrom(all, source.URL) && m.lastRecord().LastUse[source.Volume] != 0 {
+			err = errUnclaimed // Some point has named it, perhaps in a folder that the cluster has left.
+		}
 		if err == nil {
 			err = m.unpin(ctx, source)
 		}
@@ -206,6 +212,9 @@ func (m *Manager) DeletePin(ctx context.Context, request *wire.PinName) (*rpc.No
 	i := slices.Index(pins, request.Name)
 	if i < 0 {
 		return nil, errs.New(errs.NotFound, "no other cluster has a pin %.128q in this copy: tern offsite status lists them", request.Name)
+	}
+	if offsite.PredatesClaims(pins[i]) && !request.Force {
+		return nil, errUnclaimed
 	}
 	defer lead.Busy(ctx)()
 	if err := folder.Unpin(ctx, m.Files, pins[i]); errs.Is(err, errs.Precondition) {

@@ -20,7 +20,7 @@ const (
 	// RestoreFromPoint returns once the new table is served.
 	RestoreFromPoint = rpc.Method[RestoreFromPointRequest, OffsitePoint]("restore-from-point")
 	// ReleaseSources deletes this cluster's pins in the copies that it was founded from, unless they are needed.
-	ReleaseSources = rpc.Method[rpc.None, rpc.None]("release-sources")
+	ReleaseSources = rpc.Method[ReleaseRequest, rpc.None]("release-sources")
 	// DeletePin deletes another cluster's pin in this one's copy.
 	DeletePin = rpc.Method[PinName, rpc.None]("delete-pin")
 )
@@ -72,7 +72,16 @@ type RestoreFromPointRequest struct {
 }
 
 // PinName is one of OffsiteStatus.Pins.
-type PinName struct{ Name string }
+type PinName struct {
+	Name  string
+	Force bool `cbor:",omitempty"` // As in ReleaseRequest.
+}
+
+// ReleaseRequest asks for pins to be deleted.
+type ReleaseRequest struct {
+	// Force is a person's word that no copy needs a pin from before claims, unless it has a claim.
+	Force bool `cbor:",omitempty"`
+}
 
 // OffsitePoint has every write that was acknowledged before Began, and none that was sent after Ended. Both are in microseconds.
 type OffsitePoint struct {
