@@ -115,12 +115,15 @@ type Series struct {
 	NotNumbers int64
 }
 
-// Bucket sums up the cells whose timestamps lie in a stretch of time. Integers beyond 2^53 are rounded.
+// Bucket sums up the cells whose timestamps lie in a stretch of time.
 type Bucket struct {
 	Start          Timestamp
 	Count          int64 // The cells that hold a number.
 	NotNumbers     int64 // The others.
 	Min, Mean, Max float64
+	// A float64 cannot hold every integer beyond 2^53. There the exact minimum is int64(Min) + MinRest, and so
+	// for the maximum, and for the mean to the nearest integer. Near the ends of int64, add with math/big. Below 2^53 these are zero.
+	MinRest, MeanRest, MaxRest int64 `json:",omitempty"`
 }
 
 // Series sums up a column of the rows, by the timestamps of its cells. Every version counts, unless a filter
@@ -143,7 +146,10 @@ func (t *Table) Series(ctx context.Context, rows RowSet, q SeriesQuery, options 
 	series := Series{Buckets: make([]Bucket, len(buckets)), NotNumbers: notNumbers}
 	for i := range buckets {
 		b := &buckets[i]
-		series.Buckets[i] = Bucket{Start: Timestamp(b.Start), Count: b.Count, NotNumbers: b.NotNumbers, Min: b.Min, Mean: b.Mean(), Max: b.Max}
+		series.Buckets[i] = Bucket{
+			Start: Timestamp(b.Start), Count: b.Count, NotNumbers: b.NotNumbers, Min: b.Min, Mean: b.Mean(), Max: b.Max,
+			MinRest: b.MinRest, MeanRest: b.MeanRest(), MaxRest: b.MaxRest,
+		}
 	}
 	return series, nil
 }

@@ -65,7 +65,7 @@ func (t *Table) Series(ctx context.Context, q Query, series reduce.Series) (_ []
 	sum := reduce.NewBuckets(charge.Of(ctx))
 	request := wire.ReduceRequest{Reduction: wire.BucketSeries, Filter: q.Filter, Series: &series, Once: q.Once}
 	s := scatter{table: t, request: request, callsEach: quickCallsEach, minPieces: 1}
-	s.take = func(_ []piece, reply *wire.ReduceReply) error { return sum.Merge(reply.Buckets) }
+	s.take = func(_ []piece, reply *wire.ReduceReply) error { return sum.Merge(reply.Buckets, reply.Rests) }
 	if err := s.run(ctx, piecesOf(q.Ranges)); err != nil {
 		return nil, 0, err
 	}

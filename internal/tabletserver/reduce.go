@@ -174,7 +174,7 @@ func (r *reduction) run(ctx context.Context) (*wire.ReduceReply, error) {
 		reply.Cells = r.last.Cells.Encode(make([]byte, 0, r.last.Cells.Size()+256), block.Raw)
 	}
 	if r.bucketer != nil {
-		reply.Buckets = r.bucketer.Encode()
+		reply.Buckets, reply.Rests = r.bucketer.Encode(), r.bucketer.EncodeRests()
 	}
 	return reply, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -110,16 +111,28 @@ no number are counted apart.`,
 	})
 }
 
+// seriesFigure leaves out the noise in a float's last digits, but no digit before the point.
+func seriesFigure(x float64, rest int64) []byte {
+	if math.Abs(x) < 1e15 {
+		return fmt.Appendf(nil, "%.15g", x)
+	}
+	return rowtext.AppendNumber(nil, x, rest)
+}
+
 func (o *output) series(buckets []tern.Bucket) {
 	if !o.json {
 		o.table("TIME\tCOUNT\tMIN\tMEAN\tMAX", len(buckets), func(i int) string {
 			b := buckets[i]
-			return fmt.Sprintf("%s\t%d\t%.15g\t%.15g\t%.15g", b.Start.Time().UTC().Format(time.RFC3339Nano), b.Count, b.Min, b.Mean, b.Max)
+			return fmt.Sprintf("%s\t%d\t%s\t%s\t%s", b.Start.Time().UTC().Format(time.RFC3339Nano), b.Count,
+				seriesFigure(b.Min, b.MinRest), seriesFigure(b.Mean, b.MeanRest), seriesFigure(b.Max, b.MaxRest))
 		})
 		return
 	}
 	for _, b := range buckets {
-		line := rowtext.Bucket{Start: int64(b.Start), Count: b.Count, NotNumbers: b.NotNumbers, Min: b.Min, Mean: b.Mean, Max: b.Max}
+		line := rowtext.Bucket{
+			Start: int64(b.Start), Count: b.Count, NotNumbers: b.NotNumbers, Min: b.Min, Mean: b.Mean, Max: b.Max,
+			MinRest: b.MinRest, MeanRest: b.MeanRest, MaxRest: b.MaxRest,
+		}
 		_, _ = o.w.Write(line.AppendJSON(o.w.AvailableBuffer())) // flush returns the error.
 	}
 }

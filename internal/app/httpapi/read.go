@@ -183,7 +183,10 @@ func readSeries(ctx context.Context, r *read) error {
 	var line rowtext.Bucket
 	for i := 0; i < len(buckets) && err == nil; i++ {
 		b := &buckets[i]
-		line = rowtext.Bucket{Start: b.Start, Count: b.Count, NotNumbers: b.NotNumbers, Min: b.Min, Mean: b.Mean(), Max: b.Max}
+		line = rowtext.Bucket{
+			Start: b.Start, Count: b.Count, NotNumbers: b.NotNumbers, Min: b.Min, Mean: b.Mean(), Max: b.Max,
+			MinRest: b.MinRest, MeanRest: b.MeanRest(), MaxRest: b.MaxRest,
+		}
 		r.answer.text = appendLine(&line, r.answer.text)
 		err = r.answer.sendIfFull()
 	}

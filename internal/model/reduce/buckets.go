@@ -26,12 +26,14 @@ type Bucket struct {
 	Count      int64 // The cells that hold a number.
 	NotNumbers int64 // The others.
 	Min, Max   float64
+	// MinRest and MaxRest are what Min and Max lack of an integer beyond 2^53.
+	MinRest, MaxRest int64
 
-	sum, hugeSum float64
+	sum, sumRest, hugeSum float64
 }
 
 // add takes a NaN or an infinity for no number.
-func (b *Bucket) add(numbers []float64) {
+func (b *Bucket) add(numbers []float64, restAt func(int) int64) {
 	// As integers that sort alike they are compared without a branch, which noisy readings would often mispredict.
 	sortable := func(bits int64) int64 { return bits ^ bits>>63&math.MaxInt64 }
 	least, most, sum := int64(math.MaxInt64), int64(math.MinInt64), 0.0
@@ -40,28 +42,26 @@ func (b *Bucket) add(numbers []float64) {
 		least, most, sum = min(least, key), max(most, key), sum+x
 	}
 	low, high := math.Float64frombits(uint64(sortable(least))), math.Float64frombits(uint64(sortable(most)))
-	if low > -huge && high < huge { // Which no NaN is.
-		b.Count, b.Min, b.Max, b.sum = b.Count+int64(len(numbers)), min(b.Min, low), max(b.Max, high), b.sum+sum
+	if low > -minWide && high < minWide { // Which no NaN is.
+		b.Count += int64(len(numbers))
+		b.widen(low, 0, high, 0)
+		b.addToSum(sum, 0)
 		return
 	}
-	for _, x := range numbers {
+	for i, x := range numbers {
+		rest := restAt(i)
 		switch {
 		case !finite(x):
 			b.NotNumbers++
 			continue
 		case math.Abs(x) < huge:
-			b.sum += x
+			b.addToSum(x, float64(rest))
 		default:
 			b.hugeSum += x * hugeScale
 		}
-		b.Count, b.Min, b.Max = b.Count+1, min(b.Min, x), max(b.Max, x)
+		b.Count++
+		b.widen(x, rest, x, rest)
 	}
-}
-
-// Mean is for a bucket whose Count is not zero, as Min and Max are.
-func (b *Bucket) Mean() float64 {
-	n := float64(b.Count)
-	return min(max(b.sum/n+b.hugeSum/n/hugeScale, b.Min), b.Max) // Rounding could take it outside.
 }
 
 // Buckets is a set of buckets of one width.
@@ -77,8 +77,8 @@ func NewBuckets(account *charge.Account) Buckets {
 	return Buckets{memory: charge.Buffer{Account: account}}
 }
 
-// bucketBytes is the size of a Bucket, in memory and encoded: its seven fields in order, each little-endian.
-const bucketBytes = 56
+// A Bucket is encoded as seven fields, and apart from those its three rests, each in order and little-endian. In memory it takes as much.
+const bucketBytes, restsBytes = 56, 24
 
 // at returns the bucket with a start, and makes it if need be. The pointer is valid until the next call.
 func (s *Buckets) at(start int64) (*Bucket, error) {
@@ -109,7 +109,7 @@ func (s *Buckets) add(start int64, more int) (*Bucket, error) {
 	}
 	if more = min(more, MaxBuckets-n); n == cap(s.list) {
 		const copies = 4 // The list, its map, and the answer before and after it is framed.
-		if err := s.memory.Fit((n+more)*bucketBytes, copies); err != nil {
+		if err := s.memory.Fit((n+more)*(bucketBytes+restsBytes), copies); err != nil {
 			return nil, err
 		}
 		s.list = slices.Grow(s.list, more)
@@ -133,10 +133,26 @@ func (s *Buckets) Encode() []byte {
 	return out
 }
 
-// Merge adds an encoded set to one that only Merge has made, and keeps that in order.
-func (s *Buckets) Merge(encoded []byte) error {
-	if len(encoded)%bucketBytes != 0 {
-		return errs.New(errs.Corrupt, "an answer has %d bytes of buckets, which take %d each", len(encoded), bucketBytes)
+// EncodeRests returns nil unless some bucket needs them.
+func (s *Buckets) EncodeRests() []byte {
+	if !slices.ContainsFunc(s.list, func(b Bucket) bool { return b.needsRests() }) {
+		return nil
+	}
+	out := make([]byte, 0, len(s.list)*restsBytes)
+	for i := range s.list {
+		b := &s.list[i]
+		for _, word := range [...]uint64{uint64(b.MinRest), uint64(b.MaxRest), math.Float64bits(b.sumRest)} {
+			out = binary.LittleEndian.AppendUint64(out, word)
+		}
+	}
+	return out
+}
+
+// Merge adds an encoded set, with its rests if it has any, to one that only Merge has made, and keeps that in order.
+func (s *Buckets) Merge(encoded, rests []byte) error {
+	if len(encoded)%bucketBytes != 0 || len(rests) != 0 && len(rests) != len(encoded)/bucketBytes*restsBytes {
+		return errs.New(errs.Corrupt, "an answer has %d bytes of buckets and %d of their rests, which take %d and %d each",
+			len(encoded), len(rests), bucketBytes, restsBytes)
 	}
 	known := len(s.list)
 	for fields := range slices.Chunk(encoded, bucketBytes) {
@@ -151,8 +167,12 @@ func (s *Buckets) Merge(encoded []byte) error {
 		}
 		b := &s.list[i]
 		b.Count, b.NotNumbers = b.Count+whole(1), b.NotNumbers+whole(2)
-		b.Min, b.Max = min(b.Min, float(3)), max(b.Max, float(4))
-		b.sum, b.hugeSum = b.sum+float(5), b.hugeSum+float(6)
+		var own [restsBytes]byte
+		rests = rests[copy(own[:], rests):]
+		rest := func(i int) uint64 { return binary.LittleEndian.Uint64(own[8*i:]) }
+		b.widen(float(3), int64(rest(0)), float(4), int64(rest(1)))
+		b.addToSum(float(5), math.Float64frombits(rest(2)))
+		b.hugeSum += float(6)
 	}
 	if len(s.list) > known {
 		slices.SortFunc(s.list, func(a, b Bucket) int { return cmp.Compare(a.Start, b.Start) })

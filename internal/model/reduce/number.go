@@ -155,10 +155,12 @@ func parseDecimal(text []byte) (float64, bool) {
 	return sign * float64(whole) / powersOfTen[decimals], true
 }
 
+const whiteSpace = " \t\r\n"
+
 func parseUnusual(text []byte) (float64, bool) {
 	const maxBytes = 1100 // Any float64, written out in full.
 	// ParseFloat would also take words such as "inf", hexadecimal and underscores.
-	if text = bytes.Trim(text, " \t\r\n"); len(text) > maxBytes || len(bytes.TrimLeft(text, "0123456789+-.eE")) > 0 {
+	if text = bytes.Trim(text, whiteSpace); len(text) > maxBytes || len(bytes.TrimLeft(text, "0123456789+-.eE")) > 0 {
 		return 0, false
 	}
 	x, err := strconv.ParseFloat(string(text), 64)

@@ -82,9 +82,9 @@ func TestEveryBinaryEncodingIsReadAtItsOffset(t *testing.T) {
 func TestTheMeanOfTheLargestNumbersDoesNotOverflow(t *testing.T) {
 	var part, sum Buckets
 	b, _ := part.at(0)
-	b.add([]float64{0x1p1023, 0x1p1023, 0x1p1023, -0x1p1023})
+	b.add([]float64{0x1p1023, 0x1p1023, 0x1p1023, -0x1p1023}, func(int) int64 { return 0 })
 	for range 3 {
-		if err := sum.Merge(part.Encode()); err != nil {
+		if err := sum.Merge(part.Encode(), part.EncodeRests()); err != nil {
 			t.Fatal(err)
 		}
 	}

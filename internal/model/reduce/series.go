@@ -100,14 +100,15 @@ func (r *Bucketer) Add(s block.Span) error {
 	err := b.Load()
 	for end := s.To; cells == nil && s.From < end && err == nil; s.From = s.To {
 		s.To = min(s.From+batchCells, end)
-		err = r.addBatch(r.gather(s))
+		times, numbers := r.gather(s)
+		err = r.addBatch(times, numbers, func(i int) []byte { return b.PutValue(s.From + i) })
 	}
 	for ; len(cells) > 0 && err == nil; cells = cells[min(len(cells), batchCells):] {
 		times, numbers := r.times[:0], r.numbers[:0]
 		for _, i := range cells[:min(len(cells), batchCells)] {
 			times, numbers = append(times, b.Timestamp(i)), append(numbers, r.number.read(b.PutValue(i)))
 		}
-		err = r.addBatch(times, numbers)
+		err = r.addBatch(times, numbers, func(i int) []byte { return b.PutValue(cells[i]) })
 	}
 	return err
 }
@@ -137,7 +138,7 @@ func (r *Bucketer) gather(s block.Span) (times []int64, numbers []float64) {
 }
 
 // addBatch takes together each run of neighbours that are of one bucket.
-func (r *Bucketer) addBatch(times []int64, numbers []float64) error {
+func (r *Bucketer) addBatch(times []int64, numbers []float64, valueAt func(int) []byte) error {
 	for first, end := 0, 1; first < len(times); first, end = end, end+1 {
 		t := times[first]
 		if t < r.from || t >= r.until {
@@ -152,7 +153,7 @@ func (r *Bucketer) addBatch(times []int64, numbers []float64) error {
 		if err != nil {
 			return err
 		}
-		bucket.add(numbers[first:end])
+		bucket.add(numbers[first:end], func(i int) int64 { return r.number.rest(valueAt(first+i), numbers[first+i]) })
 	}
 	return nil
 }

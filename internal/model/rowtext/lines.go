@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"math/big"
 	"regexp"
 	"slices"
 	"strconv"
@@ -81,6 +82,8 @@ type Bucket struct {
 	Start             int64 // In microseconds.
 	Count, NotNumbers int64
 	Min, Mean, Max    float64
+	// These are what those lack of an integer beyond 2^53.
+	MinRest, MeanRest, MaxRest int64
 }
 
 // AppendJSON appends the bucket's line.
@@ -101,18 +104,21 @@ func (b *Bucket) AppendCSV(out []byte) []byte {
 func (b *Bucket) appendFields(out []byte, beforeCount, beforeMin, beforeMean, beforeMax string) []byte {
 	out = time.UnixMicro(b.Start).UTC().AppendFormat(out, time.RFC3339Nano)
 	out = strconv.AppendInt(append(out, beforeCount...), b.Count, 10)
-	out = appendNumber(append(out, beforeMin...), b.Min)
-	out = appendNumber(append(out, beforeMean...), b.Mean)
-	return appendNumber(append(out, beforeMax...), b.Max)
+	out = AppendNumber(append(out, beforeMin...), b.Min, b.MinRest)
+	out = AppendNumber(append(out, beforeMean...), b.Mean, b.MeanRest)
+	return AppendNumber(append(out, beforeMax...), b.Max, b.MaxRest)
 }
 
-// appendNumber writes the fewest digits that give x back, and an exponent only where JavaScript would.
-func appendNumber(out []byte, x float64) []byte {
+// AppendNumber writes the integer x + rest in full, or else the fewest digits that give x back. It has an exponent only where JavaScript would.
+func AppendNumber(out []byte, x float64, rest int64) []byte {
 	switch size := math.Abs(x); {
 	case size < 1<<53 && x == math.Trunc(x):
 		return strconv.AppendInt(out, int64(x), 10)
 	case size < 1e-6 || size >= 1e21:
 		return strconv.AppendFloat(out, x, 'e', -1, 64)
+	case size >= 1<<53:
+		whole, _ := big.NewFloat(x).Int(nil)
+		return whole.Add(whole, big.NewInt(rest)).Append(out, 10)
 	}
 	return strconv.AppendFloat(out, x, 'f', -1, 64)
 }

@@ -46,6 +46,7 @@ type ReduceReply struct {
 	Cells    []byte    `cbor:"3,keyasint,omitempty"` // For LastRows: an encoded block.
 	Buckets  []byte    `cbor:"4,keyasint,omitempty"` // For BucketSeries: see reduce.Buckets.
 	Logged   LogMark   `cbor:"5,keyasint,omitzero"`  // As in a Chunk.
+	Rests    []byte    `cbor:"6,keyasint,omitempty"` // Of the Buckets, if they have integers beyond 2^53.
 }
 
 // Outcome is what became of one range.
