@@ -10,12 +10,14 @@ A slow reader nearly always has a piece half sent, and the connection ends where
 
 ## Fix
 
-None yet. Ending pieces at rows (B329) was not enough. Quoting every value would make most cuts unparsable, but changes the output that programs read, and a cut just after a comma still parses. Only the missing last chunk shows every break.
+CSV goes to the socket in whole lines, up to 3,500 bytes at a time, and only when a good part of its buffer is free. The kernel takes such a write whole, and delivers it even if the process dies. Ending pieces at rows (B329) was not enough.
+
+Given up for a break in the network or a proxy, and for longer lines. There the text can end after any byte. RFC 4180 lets the last line lack its end, so a line that is cut just after its last comma is valid, whatever is quoted. Only another column would show it, which would break the programs that read these five. The missing last chunk shows every break.
 
 ## Test
 
-`TestBugCSVThatIsCutWithinAPieceParses` is the expected failure.
+`e2e.TestBugCSVEndsWithinAValueIfItsServerDies`. `TestBugCSVThatIsCutWithinAPieceParses` is the expected failure for the rest.
 
 ## Cost
 
-None.
+Two system calls for each 3,500 bytes of CSV, and one more for each other write to an HTTP connection.

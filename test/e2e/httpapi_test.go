@@ -276,6 +276,26 @@ func TestAnHTTPAnswerThatBreaksOffCannotPassForAWholeOne(t *testing.T) {
 	}
 }
 
+// B352.
+func TestBugCSVEndsWithinAValueIfItsServerDies(t *testing.T) {
+	r := newRig(t, local.Options{Servers: 1})
+	var b api.Batch
+	for i := range 40_000 { // More than the sockets hold.
+		b.Add(fmt.Appendf(nil, "1%05d", i), api.Put("f", nil, 0, make([]byte, 200+i%7)))
+	}
+	r.must(r.client.Table(rigTable).Write(r.ctx, &b))
+	request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "http://"+r.node("server-1").HTTP+rowsPath+"/rows?format=csv", nil)
+	r.must(err)
+	response, err := following.Do(request)
+	r.must(err)
+	defer func() { _ = response.Body.Close() }()
+	time.Sleep(time.Second) // The reader is slow.
+	r.kill("server-1")
+	if body, err := io.ReadAll(response.Body); err == nil || !strings.HasSuffix(string(body), "\n") {
+		t.Errorf("the answer ends in %q, with the error %v", body[max(len(body)-20, 0):], err)
+	}
+}
+
 // B249.
 func TestAMisspeltFamilyIsRefusedThoughAnotherHasCells(t *testing.T) {
 	r := newRig(t, local.Options{Servers: 1})

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -22,6 +23,8 @@ const (
 
 	// pieceBytes is how much of an answer is gathered before any is sent. A shorter one has a Content-Length, and a status that tells all.
 	pieceBytes = 128 << 10
+	// wholeBytes, with headers, fit net/http's buffer, and so reach the socket in one write. Package pages has that taken whole or not at all.
+	wholeBytes = 3500
 	// maxHeldBytes is how much of a row's text is held back, so that the row can be read again if its server fails.
 	maxHeldBytes = 32 << 20
 	// breakMark begins the last line of an answer that has broken off. Its quotation is never closed, so it is neither JSON nor CSV.
@@ -68,13 +71,25 @@ func (a *answer) send(n int) error {
 		a.begun = true
 	}
 	err := a.call.transfer(a.to, n, func() error {
-		if _, err := a.to.Write(a.text[:n]); err != nil {
-			return err
+		for rest := a.text[:n]; len(rest) > 0; {
+			sent, err := a.to.Write(a.nextWrite(rest))
+			if err = cmp.Or(err, http.NewResponseController(a.to).Flush()); err != nil {
+				return err
+			}
+			rest = rest[sent:]
 		}
-		return http.NewResponseController(a.to).Flush()
+		return nil
 	})
 	a.text = append(a.text[:0], a.text[n:]...)
 	return err
+}
+
+// nextWrite returns the start of text. Of CSV, that is as many lines as are sure to be sent whole, or else one.
+func (a *answer) nextWrite(text []byte) []byte {
+	if a.contentType != csvType || len(text) <= wholeBytes {
+		return text
+	}
+	return text[:cmp.Or(bytes.LastIndexByte(text[:wholeBytes], '\n')+1, bytes.IndexByte(text, '\n')+1, len(text))]
 }
 
 // finish is given the outcome of the read, and returns that of the page.

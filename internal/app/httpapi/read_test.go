@@ -65,7 +65,7 @@ func TestOnlyARowThatIsTooWideToHoldIsSentInPieces(t *testing.T) {
 	}
 }
 
-// A connection can end after any byte that was sent.
+// If the network fails, a connection can end after any byte that was sent.
 func TestBugCSVThatIsCutWithinAPieceParses(t *testing.T) {
 	line := string(rowtext.AppendCellCSV(nil, &cell.Cell{Row: []byte("k"), Family: []byte("f"), Value: []byte("120")}))
 	for end := 1; end < len(line)-1; end++ {

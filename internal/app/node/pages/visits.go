@@ -10,7 +10,10 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/terntables/tern/internal/base/budget"
 )
@@ -65,7 +68,30 @@ func (v *visit) Write(b []byte) (int, error) {
 		v.Await(len(b))
 		defer v.Arrived()
 	}
+	if err := awaitWritable(v.Conn); err != nil {
+		return 0, err
+	}
 	return v.Conn.Write(b)
+}
+
+// awaitWritable returns once a good part of the socket's buffer is free. A small write is then
+// taken whole, so a connection that is closed, or whose process dies, does not end within one.
+func awaitWritable(c net.Conn) error {
+	socket, ok := c.(syscall.Conn)
+	if !ok {
+		return nil
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Write(func(fd uintptr) bool {
+		for {
+			if ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0); !errors.Is(err, unix.EINTR) {
+				return ready != 0 // The write reports any error.
+			}
+		}
+	})
 }
 
 func (v *visit) Close() error {
