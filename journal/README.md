@@ -771,3 +771,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2381](2381-b381-two-copies-without-conditional-writes.md) B381: without conditional writes, two `copy-out`s to one place both succeeded
 - [2380](2380-b380-a-pin-without-claims-passed-for-unneeded.md) B380: a pin from 0.1.0 passed for unneeded
 - [2382](2382-b382-protection-during-an-upgrade.md) B382: a protection was confirmed that nodes of 0.1.0 would ignore
+- [2401](2401-b401-a-series-rounded-large-integers.md) B401: a series rounded integers beyond 2^53
+- [2402](2402-b402-an-often-paused-gateway.md) B402: an often paused gateway was thought to apply writes that were given up
+- [2403](2403-b403-a-retried-put-undoes-another.md) B403: a stock client's retry undoes a write that came between its attempts

@@ -147,6 +147,69 @@ func TestBugAPausedGatewayAppliesDropsAndWritesThatWereGivenUp(t *testing.T) {
 	}
 }
 
+// B402. Callers give up at every stage of their writes, while the gateway never runs for long enough to settle.
+func TestAGatewayThatIsOftenPausedUndoesNoLaterWrite(t *testing.T) {
+	r := newRig(t, local.Options{Servers: 2, ServerArgs: []string{"--lease", "30s"}})
+	paused, table := r.node("server-2"), r.client.Table(rigTable)
+	settings, err := r.client.Settings(r.ctx)
+	r.must(err)
+	settings.Automatic = false
+	r.must(r.client.SetSettings(r.ctx, settings))
+	r.await("the tablet is on the other server", func() error { return r.client.Move(r.ctx, rigTable, []byte("0"), "server-1") })
+	const callers = 60
+	key := func(i int) string { return fmt.Sprint("0-", i) }
+	start := make(chan struct{})
+	var calls sync.WaitGroup
+	var givenUp atomic.Int32
+	for i := range callers {
+		var mute atomic.Bool
+		conn, err := grpc.NewClient(paused.Bigtable, grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+				c, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+				return mutedConn{c, &mute}, err
+			}))
+		r.must(err)
+		defer func() { _ = conn.Close() }()
+		write := func(ctx context.Context) error {
+			set := &pb.Mutation_SetCell{FamilyName: "f", ColumnQualifier: []byte("q"), TimestampMicros: 1000, Value: []byte("old")}
+			_, err := pb.NewBigtableClient(conn).MutateRow(ctx, &pb.MutateRowRequest{
+				TableName: "projects/p/instances/i/tables/" + rigTable, RowKey: []byte(key(i)),
+				Mutations: []*pb.Mutation{{Mutation: &pb.Mutation_SetCell_{SetCell: set}}},
+			})
+			return err
+		}
+		r.await("the gateway takes writes", func() error { return write(r.ctx) })
+		calls.Go(func() {
+			<-start
+			ctx, cancel := context.WithCancel(context.WithoutCancel(r.ctx))
+			time.AfterFunc(time.Duration(i)*70*time.Millisecond, func() { mute.Store(i%2 == 0); cancel() }) // Every other cancellation is lost.
+			for ctx.Err() == nil {
+				if grpcstatus.Code(write(ctx)) == codes.Canceled {
+					givenUp.Add(1)
+				}
+			}
+			if err := table.Apply(r.ctx, []byte(key(i)), api.Put("f", []byte("q"), 1000, []byte("new"))); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	close(start)
+	for range 30 {
+		r.signal(syscall.SIGSTOP, paused.Name)
+		time.Sleep(150 * time.Millisecond)
+		r.signal(syscall.SIGCONT, paused.Name)
+		time.Sleep(35 * time.Millisecond)
+	}
+	calls.Wait()
+	time.Sleep(time.Second)
+	for i := range callers {
+		equal(t, "row "+key(i), r.valueOf(key(i)), "new")
+	}
+	if givenUp.Load() < callers/2 {
+		t.Errorf("only %d writes were given up", givenUp.Load())
+	}
+}
+
 // mutedConn sends nothing more once it is mute.
 type mutedConn struct {
 	net.Conn

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"strings"
 	"time"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
@@ -74,7 +76,16 @@ func (s *adminServer) ListTables(ctx context.Context, req *adminpb.ListTablesReq
 	if err != nil {
 		return nil, err
 	}
+	if req.PageSize == 0 && !mayReadOnePage(ctx) {
+		req.PageSize = math.MaxInt32
+	}
 	return translate.FromTables(tables, req), nil
+}
+
+// mayReadOnePage reports whether the caller is one of Google's Go and Python clients, which ignore the token of the next page.
+func mayReadOnePage(ctx context.Context) bool {
+	h := admission.HeaderOf(ctx)
+	return isGooglesGoClient(ctx) || strings.Contains(h.UserAgent, "grpc-python") && h.Library != ""
 }
 
 // changing returns the context for a change to a table or a backup of an instance.

@@ -92,13 +92,18 @@ func (a answer) Whole(rest *keys.Range) error {
 
 // maxRowBytesFor returns the size over which a row is cut for this caller. Google's
 // Go client cannot read a row that is cut, whatever size of response it takes, so
-// it gets rows whole up to Bigtable's limit. It is the one Go caller that names a
-// resource prefix.
+// it gets rows whole up to Bigtable's limit.
 func maxRowBytesFor(ctx context.Context) int {
-	if h := admission.HeaderOf(ctx); strings.Contains(h.UserAgent, "grpc-go/") && h.ResourcePrefix != "" {
+	if isGooglesGoClient(ctx) {
 		return cell.MaxRowBytes
 	}
 	return rowcodec.SplitRowBytes
+}
+
+// isGooglesGoClient knows it as the one Go caller that names a resource prefix.
+func isGooglesGoClient(ctx context.Context) bool {
+	h := admission.HeaderOf(ctx)
+	return strings.Contains(h.UserAgent, "grpc-go/") && h.ResourcePrefix != ""
 }
 
 // needsRepeatedKey reports whether the caller is Google's Python data client, which resumes after the key that begins
@@ -152,7 +157,7 @@ func (s *dataServer) MutateRow(ctx context.Context, req *bigtablepb.MutateRowReq
 	if err := b.Add(req); err != nil {
 		return nil, err
 	}
-	return &bigtablepb.MutateRowResponse{}, cmp.Or(s.write(ctx, table, b)...)
+	return &bigtablepb.MutateRowResponse{}, cmp.Or(s.writeOnce(ctx, table, b)...)
 }
 
 // mutateRows fails as a whole only when no entry can have been applied.
@@ -166,7 +171,10 @@ func (s *dataServer) mutateRows(stream grpc.ServerStream) error {
 	if err != nil {
 		return err
 	}
-	written := s.write(stream.Context(), table, req.Batch)
+	written := s.writeOnce(stream.Context(), table, req.Batch)
+	if onlyRefused(written) {
+		admission.OnlyRefused(stream.Context())
+	}
 	if err := s.checkTable(stream.Context(), table, written); err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ type arrival struct {
 func (a *arrival) end(s *Server, err error, now time.Time) {
 	result, failure := translate.StatusOf(err), ""
 	if err != nil {
-		failure = result.Code().String()
+		failure, a.OnlyRefused = result.Code().String(), translate.IsRefusal(err)
 	}
 	s.timed.Observe(a.method.name, now.Sub(a.read), failure)
 	a.End(result)
@@ -95,6 +95,9 @@ func HeaderOf(ctx context.Context) *grpcconn.Header { return &callOf(ctx).Header
 
 // Ending says that a handler has only its last messages left to send. They then share a write with the status.
 func Ending(ctx context.Context) { callOf(ctx).ending = true }
+
+// OnlyRefused says that none of the entries which have failed can have been applied.
+func OnlyRefused(ctx context.Context) { callOf(ctx).OnlyRefused = true }
 
 // serve admits a call to its handler, and answers it.
 func (s *Server) serve(from *connection, a arrival) {

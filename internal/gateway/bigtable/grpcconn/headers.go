@@ -28,7 +28,16 @@ type Header struct {
 
 	Authorization, UserAgent, Encoding string
 	Features, ResourcePrefix, Library  string // These three are Google's.
+
+	// Attempt counts the earlier attempts at this call, if the caller says. The first Refused of them have applied none of what it asks for.
+	Attempt, Refused uint64
 }
+
+// refusedCookie is a trailer that Google's clients send back, as a header, with each later attempt at the same call.
+const refusedCookie = "x-goog-cbt-cookie-refused"
+
+// MayRepeat reports whether the caller says that it has made an attempt which may have been applied.
+func (h *Header) MayRepeat() bool { return h.Attempt > h.Refused }
 
 // Plain reports whether the caller says that it compresses nothing.
 func (h *Header) Plain() bool { return h.Encoding == "" || h.Encoding == "identity" }
@@ -75,6 +84,10 @@ func (b *headerBlock) add(f hpack.HeaderField) {
 		join(&b.Features, f.Value)
 	case "google-cloud-resource-prefix":
 		join(&b.ResourcePrefix, f.Value)
+	case "bigtable-attempt":
+		b.Attempt, _ = strconv.ParseUint(f.Value, 10, 32) // What is no number says nothing.
+	case refusedCookie:
+		b.Refused, _ = strconv.ParseUint(f.Value, 10, 32)
 	default:
 		if strings.HasSuffix(f.Name, "-bin") {
 			for value := range strings.SplitSeq(f.Value, ",") { // A proxy may have joined several.

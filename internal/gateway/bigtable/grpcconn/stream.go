@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
+	"strconv"
 	"sync/atomic"
 
 	"golang.org/x/net/http2"
@@ -26,6 +28,8 @@ const (
 // What it sends is only queued, until somebody calls the connection's Flush.
 type Stream struct {
 	Header
+	// OnlyRefused is set before End, if whatever has failed is certainly not applied.
+	OnlyRefused bool
 
 	conn      *Conn
 	id        uint32
@@ -150,6 +154,9 @@ func prefixOf(message []byte) []byte {
 // End queues the status, which may be nil for OK. It must be called once, even if the call is cancelled.
 func (s *Stream) End(result *status.Status) {
 	trailers := trailersOf(result)
+	if s.OnlyRefused && !s.MayRepeat() {
+		trailers = append(slices.Clip(trailers), hpack.HeaderField{Name: refusedCookie, Value: strconv.FormatUint(s.Attempt+1, 10)})
+	}
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	s.end(okHead, trailers, result.Code() == codes.OK)

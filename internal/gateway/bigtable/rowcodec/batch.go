@@ -29,6 +29,36 @@ func (b *Batch) Cells() (_ *block.Block, entries []int) {
 	return &b.cells, b.entries
 }
 
+// Adds reports whether any entry adds to an aggregate.
+func (b *Batch) Adds() bool {
+	var c cell.Cell
+	for i := range b.cells.Len() {
+		if b.cells.Cell(i, &c); c.Kind == cell.Add {
+			return true
+		}
+	}
+	return false
+}
+
+// Sift removes each entry that has a cell to which check objects. It returns a slot for each entry that there was.
+func (b *Batch) Sift(check func(*cell.Cell) error) []error {
+	var kept Batch
+	var c cell.Cell
+	objections, end := make([]error, b.Len()), 0
+	for entry, cells := range b.entries {
+		for i := end; i < end+cells && objections[entry] == nil; i++ {
+			b.cells.Cell(i, &c)
+			objections[entry] = check(&c)
+		}
+		if end += cells; objections[entry] == nil {
+			kept.cells.AddSpan(block.Span{Block: &b.cells, From: end - cells, To: end})
+			kept.entries = append(kept.entries, cells)
+		}
+	}
+	*b = kept
+	return objections
+}
+
 func (b *Batch) reset() {
 	b.cells.Reset()
 	b.entries = b.entries[:0]

@@ -263,16 +263,17 @@ func CheckListTables(req *adminpb.ListTablesRequest) error {
 
 // FromTables sorts tables, and returns the page of them that req asks for. A token
 // is the last name given, so tables that come and go shift no others.
-// A page is as long as it can be, since Google's Go and Python clients read only the first.
+// A request for names that does not speak of pages gets them all. Any other page ends within what every client takes.
 func FromTables(tables []schema.Table, req *adminpb.ListTablesRequest) *adminpb.ListTablesResponse {
 	tables = slices.DeleteFunc(tables, func(t schema.Table) bool { return t.Name <= req.PageToken })
 	slices.SortFunc(tables, func(a, b schema.Table) int { return strings.Compare(a.Name, b.Name) })
 	page := new(adminpb.ListTablesResponse)
-	bytes := 0
+	namesOnly := req.View == adminpb.Table_VIEW_UNSPECIFIED || req.View == adminpb.Table_NAME_ONLY
+	bytes, paged := 0, req.PageSize > 0 || req.PageToken != "" || !namesOnly
 	for i := range tables {
 		table := FromTable(schema.Instance(req.Parent), &tables[i], req.View)
 		bytes += protowire.SizeTag(1) + protowire.SizeBytes(proto.Size(table))
-		if i > 0 && (i == int(req.PageSize) || bytes > maxPageBytes) {
+		if i > 0 && (i == int(req.PageSize) || paged && bytes > maxPageBytes) {
 			page.NextPageToken = tables[i-1].Name
 			break
 		}

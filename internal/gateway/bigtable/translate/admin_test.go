@@ -27,7 +27,7 @@ func TestAPageOfTablesEndsOnlyWhereItMust(t *testing.T) {
 	}{
 		{tables: 1001, pages: 1},
 		{tables: 50_000, pages: 1},
-		{tables: 100_000, pages: 2},
+		{tables: 100_000, size: 1<<31 - 1, pages: 2},
 		{tables: 3000, size: 2000, pages: 2},
 		{tables: 1000, size: 1000, view: adminpb.Table_SCHEMA_VIEW, pages: 2},
 	} {

@@ -6,7 +6,6 @@ import (
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/schema"
 )
 
@@ -18,6 +17,6 @@ func TestBugAClientThatReadsOnePageMissesTables(t *testing.T) {
 	}
 	page := FromTables(tables, &adminpb.ListTablesRequest{Parent: "projects/acme-production/instances/fleet"})
 	if len(page.Tables) < len(tables) {
-		testkit.KnownBug(t, 374)("the answer has %d of %d tables, and is no error", len(page.Tables), len(tables))
+		t.Errorf("the answer has %d of %d tables, and is no error", len(page.Tables), len(tables))
 	}
 }

@@ -70,6 +70,14 @@ func AsUnavailable(err error) error {
 	return status.ErrorProto(changed)
 }
 
+// IsRefusal reports whether an error says that nothing was applied, also after AsUnavailable.
+func IsRefusal(err error) bool {
+	if own, ok := err.(interface{ GRPCStatus() *status.Status }); ok {
+		return len(own.GRPCStatus().Details()) > 0 // Its RetryInfo.
+	}
+	return errs.KindOf(err).Retryable() || errs.KindOf(err).Final()
+}
+
 func codeOf(e *errs.Error) codes.Code {
 	switch e.Kind {
 	case errs.Unreachable, errs.NotServing, errs.Busy:
