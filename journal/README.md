@@ -774,3 +774,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2401](2401-b401-a-series-rounded-large-integers.md) B401: a series rounded integers beyond 2^53
 - [2402](2402-b402-an-often-paused-gateway.md) B402: an often paused gateway was thought to apply writes that were given up
 - [2403](2403-b403-a-retried-put-undoes-another.md) B403: a stock client's retry undoes a write that came between its attempts
+- [2404](2404-b404-a-log-was-sealed-by-restored-records.md) B404: a log was recovered by the records of a restored etcd

@@ -204,7 +204,18 @@ func expectCell(st *stage, table, family string) {
 
 // The restore loses a log's roll, and its server is recovered before any storage node has looked at the records.
 func TestBugNoLogIsRecoveredByRestoredRecords(t *testing.T) {
-	onStage(t, oldRecordsSetting(), func(st *stage) {
+	recoverByRestoredRecords(t, 3)
+}
+
+// The same, where the two segments may have no node in common.
+func TestBugNoLogIsRecoveredByRestoredRecordsAmongManyNodes(t *testing.T) {
+	recoverByRestoredRecords(t, 12)
+}
+
+func recoverByRestoredRecords(t *testing.T, stores int) {
+	s := oldRecordsSetting()
+	s.Stores = stores
+	onStage(t, s, func(st *stage) {
 		st.put("a", "earlier")
 		heal := st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd})
 		defer heal()
@@ -212,7 +223,7 @@ func TestBugNoLogIsRecoveredByRestoredRecords(t *testing.T) {
 		oldRecordsWrite(st)
 		oldRecordsBump(st, old)()
 		st.RestartEtcd(old, func(kv.Store) {})
-		restartServers(st)
+		st.owner.kill()()
 		if got, err := get(st.within(10*time.Second), st.admin, "a"); err == nil && got != "acknowledged" {
 			t.Errorf("the acknowledged note is %q", got)
 		}

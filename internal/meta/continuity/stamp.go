@@ -134,6 +134,19 @@ func (g *guard) stampAfter(ctx context.Context, s *followerState) (kv.Entry, err
 	return other, nil
 }
 
+func (g *guard) LastStamp() timeline.Position { return g.follower.withTold(g.follower.last.Load().seen) }
+
+func (g *guard) CheckStamp(ctx context.Context, seen timeline.Position) error {
+	if seen.Timeline != g.follower.last.Load().followed.Current { // A vote has judged the earlier ones.
+		return nil
+	}
+	last, err := g.records.kv.Get(ctx, keyspace.StampKey)
+	if err == nil && (int64(last.Revision) < seen.Stamp || registry.QuietOf(last).Excludes(seen)) {
+		return errs.New(errs.NotServing, "it has seen revision %d, which the masters' records have lost", seen.Stamp)
+	}
+	return err
+}
+
 func (g *guard) Remember(ctx context.Context, p timeline.Position) error {
 	return g.remember(ctx, p, false)
 }

@@ -54,6 +54,12 @@ type Continuity interface {
 	// Stamp returns a Position that comes after every change that was made before the call.
 	Stamp(ctx context.Context) (timeline.Position, error)
 
+	// LastStamp returns the latest that the node has seen or been handed.
+	LastStamp() timeline.Position
+
+	// CheckStamp fails with errs.NotServing if the records, read after the call, have lost another node's LastStamp within this timeline.
+	CheckStamp(ctx context.Context, seen timeline.Position) error
+
 	// Remember returns once this storage node's disk has a result of Stamp, or a later Position.
 	// It needs the masters only if the node has not reached them during hundreds of stamps.
 	Remember(ctx context.Context, p timeline.Position) error
@@ -89,6 +95,8 @@ func (unguarded) CheckCaller(context.Context, uint64, string) error         { re
 func (unguarded) Vouch(uint64) error                                        { return nil }
 func (unguarded) FromBeforeALoss(uint64) bool                               { return false }
 func (unguarded) CheckMasters(context.Context) error                        { return nil }
+func (unguarded) LastStamp() timeline.Position                              { return timeline.Position{} }
+func (unguarded) CheckStamp(context.Context, timeline.Position) error       { return nil }
 func (unguarded) CopyInDoubt() error                                        { return nil }
 func (unguarded) CaughtUp(context.Context)                                  {}
 func (unguarded) BeforeGoingBack(context.Context, Store) error              { return nil }

@@ -94,6 +94,11 @@ func (c *Client) CheckAuthority(ctx context.Context) error {
 	return c.askSome(ctx, nodes, needed, vouchTimeout, c.vouchForTimeline)
 }
 
+// CheckStamp is registry.Continuity's.
+func (c *Client) CheckStamp(ctx context.Context, seen timeline.Position) error {
+	return c.registry.CheckStamp(ctx, seen)
+}
+
 // succession is a timeline, and the one that the storage nodes have left it for.
 type succession struct{ from, to uint64 }
 

@@ -139,6 +139,7 @@ func (s *store) fence(_ context.Context, r *storerpc.FenceRequest) (*storerpc.Fe
 	}
 	unreadable := !replayed || s.hung.Load() || s.sealing[r.Name].unreadable()
 	reply := &storerpc.FenceReply{Run: s.self.Run, IntactSince: s.self.IntactSince, Unreadable: unreadable, Missing: !s.inventory.has(r.Name)}
+	reply.Seen = s.Registry.LastStamp()
 	noted, unread := s.notes.Of(r.Name)
 	reply.Marked, reply.Final, reply.Noted = s.marks[r.Name].most(), s.marks[r.Name].final, noted
 	if unread != nil {

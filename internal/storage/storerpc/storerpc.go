@@ -138,6 +138,8 @@ type FenceReply struct {
 	Missing      bool         // It has no file for the segment, not even an empty one.
 	Marked       int64        `cbor:",omitempty"` // An earlier run had synced so many bytes, by its high-water mark.
 	Final        bool         `cbor:",omitempty"` // That run never acknowledged more, whatever the disk has undone since.
+	// Seen is the node's last stamp. Records that lack it may lack a later segment.
+	Seen timeline.Position `cbor:",omitzero"`
 	// Noted is what the node has borne witness to, and has yet to tell the registry.
 	Noted [registry.Copies]int64
 	// Unread, unless it is empty, says why Noted may lack notes of earlier runs.

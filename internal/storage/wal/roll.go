@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/storage/files"
 )
 
@@ -396,6 +397,9 @@ func (w *Writer) anchorRoll(roll *registry.Roll, old, l *activeSegment) error {
 			return w.ctx.Err()
 		}
 	}
+	if old != nil {
+		w.tellFormerHolders(old, l, stamp)
+	}
 	answers := make(chan bool, len(l.replicas))
 	for _, r := range l.replicas {
 		w.running.Go(func() {
@@ -424,6 +428,20 @@ func (w *Writer) anchorRoll(roll *registry.Roll, old, l *activeSegment) error {
 		}
 	}
 	return w.ctx.Err()
+}
+
+// tellFormerHolders hands a roll's stamp to the nodes that only the old segment has. Records that lost the roll would send a seal to those.
+// It does not wait, since they may be why the log has left them.
+func (w *Writer) tellFormerHolders(old, l *activeSegment, stamp timeline.Position) {
+	for _, r := range old.replicas {
+		if !slices.ContainsFunc(l.replicas, func(next *replica) bool { return next.node.Name == r.node.Name }) {
+			w.running.Go(func() {
+				ctx, cancel := context.WithTimeout(w.ctx, files.RememberTimeout)
+				defer cancel()
+				_ = r.node.Remember(rpc.Rare(ctx), stamp) // Failing that, it reads the stamp within a second.
+			})
+		}
+	}
 }
 
 // stalled reports whether a segment lacks a quorum that has no answer overdue.

@@ -321,6 +321,9 @@ func (s *sealer) fence(ctx context.Context, t replicaReport) replicaReport {
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
 	reply, err := storerpc.Fence.Call(ctx, s.files.Pool(), t.node.Addr, &storerpc.FenceRequest{To: t.node.To, Name: s.name})
+	if err == nil { // An outside etcd may have been restored, with no vote.
+		err = s.files.CheckStamp(ctx, reply.Seen)
+	}
 	if t.err = err; err == nil && !t.unused {
 		t.wentBack = t.node.Disk != t.holder.Disk || reply.IntactSince > t.holder.Run
 		t.returned = t.wentBack && reply.IntactSince < t.holder.Run
