@@ -775,3 +775,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2402](2402-b402-an-often-paused-gateway.md) B402: an often paused gateway was thought to apply writes that were given up
 - [2403](2403-b403-a-retried-put-undoes-another.md) B403: a stock client's retry undoes a write that came between its attempts
 - [2404](2404-b404-a-log-was-sealed-by-restored-records.md) B404: a log was recovered by the records of a restored etcd
+- [2388](2388-b388-an-old-backup-with-no-room.md) B388: an old backup expired early if the records were full

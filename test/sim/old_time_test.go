@@ -178,48 +178,72 @@ func TestNoCellReturnsAtTheUpgradeFromVersion1(t *testing.T) {
 
 // An earlier version made a backup under fast clocks, and set its expiry once they were right. They leap again at the upgrade, or after it.
 func TestAnOldBackupThatWasMadeUnderFastClocksLivesUntilItsExpiry(t *testing.T) {
-	const life = 10 * time.Minute
-	for name, c := range map[string]struct {
-		fast, leapAfter time.Duration
-		version2        bool
-	}{
-		"version 1":                 {day, time.Minute, false},
-		"version 2":                 {life - time.Minute, time.Minute, true},
-		"version 1, at the upgrade": {day, 0, false},
-		"version 2, at the upgrade": {day, 0, true},
+	for name, c := range map[string]oldBackup{
+		"version 1":                 {fast: day, leapAfter: time.Minute},
+		"version 2":                 {fast: 9 * time.Minute, leapAfter: time.Minute, version2: true},
+		"version 1, at the upgrade": {fast: day},
+		"version 2, at the upgrade": {fast: day, version2: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			onStage(t, calm(), func(st *stage) {
-				v, expires := st.newVersions(), time.Now().Add(life)
-				_, err := v.admin.CreateBackup(v.within(serviceLimit), "old", versionsTable, expires)
-				v.must(err)
-				backup, err := st.registry.Table(v.within(serviceLimit), schema.BackupTable("old"))
-				v.must(err)
-				backup.Backup.Started += c.fast.Microseconds()
-				stored, err := json.Marshal(backup)
-				v.must(err)
-
-				restore := v.blackout(nil)
-				_, err = v.Store().Txn(v.ctx, nil, kv.Op{Key: "/tern/tables/" + backup.Name, Value: stored})
-				v.must(err)
-				var record []byte
-				if c.version2 {
-					record = fmt.Appendf(nil, `{"Proven":%d,"At":{"Boot":"earlier","Elapsed":1}}`, time.Now().UnixMicro())
-				}
-				v.leaveOldTime(time.Now(), record)
-				if c.leapAfter == 0 {
-					skew(2*day, v.nodes()...)
-				} else {
-					time.AfterFunc(c.leapAfter, func() { skew(2*day, v.nodes()...) })
-				}
-				restore()
-				time.Sleep(time.Until(expires) - 5*time.Second)
-				v.requireBackup(true)
-				time.Sleep(2 * time.Minute)
-				v.requireBackup(false)
-			})
-		})
+		t.Run(name, c.livesUntilItsExpiry)
 	}
+}
+
+// B388.
+func TestBugAnOldBackupExpiresEarlyIfTheRecordsAreFull(t *testing.T) {
+	oldBackup{fast: day, crowded: true}.livesUntilItsExpiry(t)
+}
+
+type oldBackup struct {
+	fast, leapAfter   time.Duration
+	version2, crowded bool
+}
+
+func (c oldBackup) livesUntilItsExpiry(t *testing.T) {
+	const life = 10 * time.Minute
+	onStage(t, calm(), func(st *stage) {
+		v, expires := st.newVersions(), time.Now().Add(life)
+		_, err := v.admin.CreateBackup(v.within(serviceLimit), "old", versionsTable, expires)
+		v.must(err)
+		backup, err := st.registry.Table(v.within(serviceLimit), schema.BackupTable("old"))
+		v.must(err)
+		backup.Backup.Started += c.fast.Microseconds()
+		stored, err := json.Marshal(backup)
+		v.must(err)
+
+		restore := v.blackout(nil)
+		_, err = v.Store().Txn(v.ctx, nil, kv.Op{Key: "/tern/tables/" + backup.Name, Value: stored})
+		v.must(err)
+		if c.crowded { // Those versions had no limit.
+			for i := range 34 {
+				other := backup
+				other.Name, other.Backup = schema.BackupTable(fmt.Sprint("b", i)), &schema.Backup{Name: fmt.Sprint("b", i)}
+				stored, err := json.Marshal(other)
+				v.must(err)
+				_, err = v.Store().Txn(v.ctx, nil, kv.Op{Key: "/tern/tables/" + other.Name, Value: append(stored, strings.Repeat(" ", 1<<20)...)})
+				v.must(err)
+			}
+		}
+		var record []byte
+		if c.version2 {
+			record = fmt.Appendf(nil, `{"Proven":%d,"At":{"Boot":"earlier","Elapsed":1}}`, time.Now().UnixMicro())
+		}
+		v.leaveOldTime(time.Now(), record)
+		if c.leapAfter == 0 {
+			skew(2*day, v.nodes()...)
+		} else {
+			time.AfterFunc(c.leapAfter, func() { skew(2*day, v.nodes()...) })
+		}
+		restore()
+		if c.crowded { // They are slow to read, so they go once the upgrade is over.
+			v.awaitWrite()
+			_, err = v.Store().Txn(v.ctx, nil, kv.Op{Key: "/tern/tables/" + schema.BackupTable("b"), Prefix: true})
+			v.must(err)
+		}
+		time.Sleep(time.Until(expires) - 5*time.Second)
+		v.requireBackup(true)
+		time.Sleep(2 * time.Minute)
+		v.requireBackup(false)
+	})
 }
 
 // putAmongLastingCells leaves a cell in a file that needs no compaction when it expires, so the tablet's row stores no later horizon.

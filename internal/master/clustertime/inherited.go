@@ -1,7 +1,6 @@
 package clustertime
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -115,11 +114,7 @@ func (s *Service) dateInheritedBackups() error {
 		if err != nil {
 			return err
 		}
-		record.Backup.SetExpiry(record.Backup.Expires, now)
-		if _, err := s.AsLeader.PutTable(s.Ctx, record); errors.Is(err, registry.ErrNoRoom) { // Only a leader can make room.
-			s.Log.Warn("a backup may expire early if the clocks leap: make room, and set its expiry again", "event", "master",
-				"backup", record.Backup.Name, "why", err.Error())
-		} else if err != nil {
+		if err := s.AsLeader.DateBackup(s.Ctx, record, now); err != nil {
 			return err
 		}
 	}

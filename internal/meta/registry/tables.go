@@ -171,6 +171,14 @@ func (t *Term) PutTable(ctx context.Context, table Table) (_ Table, err error) {
 	return table, err
 }
 
+// DateBackup counts the life of a backup, whose record is unchanged since it was read, from a time.
+// It needs no room: it adds a few bytes once, and the backup could expire early without them.
+func (t *Term) DateBackup(ctx context.Context, table Table, micros int64) error {
+	key := keyspace.TablesPrefix + table.Name
+	table.Backup.SetExpiry(table.Backup.Expires, micros)
+	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: table.revision}}, put(key, table))
+}
+
 // DeleteTable removes a record that is unchanged since it was read or put.
 func (t *Term) DeleteTable(ctx context.Context, table Table) error {
 	key := keyspace.TablesPrefix + table.Name
