@@ -54,7 +54,7 @@ type oracle struct {
 	tally *tally
 	ages  map[string]time.Duration
 	// If exact, the clocks stay right. Each probe is read just before it is due, and may not be early at all.
-	exact, trustsNTP bool
+	exact bool
 
 	began        time.Time
 	skipped, off time.Duration // True time that the simulation's clock has missed, and true time in which no machine ran.
@@ -99,7 +99,7 @@ func underOracle(t *testing.T, count int, cluster func(*rand.Rand) setting, even
 			s.seed = seed
 			simulate(t, s, func(tr *trial) {
 				o := &oracle{versions: tr.newVersions(), r: r, tally: &happened, began: time.Now(), probes: map[string]*probe{}}
-				o.ages, o.trustsNTP = maps.Clone(oracleAges), s.tablets.TrustNTP
+				o.ages = maps.Clone(oracleAges)
 				o.run(events)
 			})
 		})
@@ -337,7 +337,7 @@ func (o *oracle) read() {
 }
 
 func (o *oracle) lived(p *probe, at moment) time.Duration {
-	if p.underFast || o.trustsNTP {
+	if p.underFast {
 		return at.truth - p.began.truth
 	}
 	return at.running - p.began.running

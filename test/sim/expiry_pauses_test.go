@@ -10,14 +10,9 @@ import (
 	"github.com/terntables/tern"
 )
 
-// TestExpiryUnderRandomPauses has right clocks, and allows no cell to go early by any amount. Half of its clusters trust NTP.
+// TestExpiryUnderRandomPauses has right clocks, and allows no cell to go early by any amount.
 func TestExpiryUnderRandomPauses(t *testing.T) {
-	cluster := func(r *rand.Rand) setting {
-		s := calm()
-		s.tablets.TrustNTP = r.IntN(2) == 0
-		return s
-	}
-	underOracle(t, budget()/64, cluster, func(o *oracle) []func() {
+	underOracle(t, budget()/64, func(*rand.Rand) setting { return calm() }, func(o *oracle) []func() {
 		o.exact, o.ages["xs"] = true, time.Second
 		o.must(o.admin.AlterTable(o.within(serviceLimit), aging, tern.AddFamily("xs", tern.Rule{MaxAge: time.Second})))
 		return []func(){o.pauseBriefly, o.pauseBriefly, o.pauseBriefly, o.pauseBriefly, o.pauseBeforeAPowerCut, o.pause, o.reboot, o.failOver}

@@ -147,32 +147,21 @@ func TestAPersonEndsTheLagAfterSeeingWhatThatDeletes(t *testing.T) {
 	})
 }
 
-func TestTrustInNTPCountsAnOutageOnlyIfTheKernelsShowIt(t *testing.T) {
-	for name, c := range map[string]struct{ before, after bool }{"on both sides": {true, true}, "only before": {true, false}, "only after": {false, true}} {
-		t.Run(name, func(t *testing.T) {
-			s := calm()
-			s.tablets.TrustNTP = true
-			onClocks(t, s, func(v *versions) {
-				showNTP := func() {}
-				if !c.before {
-					showNTP = delayNTP(v.nodes()...)
-				}
-				time.Sleep(3 * time.Second)
-				restore := v.blackout(nil)
-				if showNTP(); !c.after {
-					delayNTP(v.nodes()...)
-				}
-				time.Sleep(day)
-				restore()
-				v.awaitWrite()
-				if c.before && c.after {
-					v.requireCount("a", 1)
-					v.awaitExpiry(time.Now().Add(-time.Hour), false)
-				}
-				v.verify()
-			})
-		})
-	}
+// B387. The settings are those of a cluster that trusted NTP under 0.1.0. After a short power cut, NTP sets every clock a day ahead.
+func TestBugAWrongSourceOfTimeDeletesLiveCells(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table := v.createAging(tern.Rule{MaxAge: time.Hour})
+		v.awaitPut(table, "a")
+		time.Sleep(5 * time.Second)
+		restore := v.blackout(nil)
+		_, err := v.Store().Txn(v.ctx, nil, kv.Op{Key: "/tern/settings", Value: []byte(`{"tablet_bytes":1073741824,"merge_after_ns":300000000000,"trust_ntp":true}`)})
+		v.must(err)
+		skew(day, v.nodes()...)
+		restore()
+		v.awaitWrite()
+		time.Sleep(time.Minute)
+		v.requireValues(table, "a", "v")
+	})
 }
 
 // However many outages there have been, another brings no cell back, and a limit that is set later reaches back over all of them.
@@ -225,7 +214,7 @@ func TestTheLeapsOfVersion2KeepTheirCells(t *testing.T) {
 }
 
 // The clocks and NTP are right. But the servers end their wait for NTP, and stamp a cell, before a leader has told them of the outage.
-func TestTrustInNTPExpiresNoCellThatWasStampedAfterTheOutage(t *testing.T) {
+func TestAnOutageExpiresNoCellThatWasStampedAfterIt(t *testing.T) {
 	for name, untold := range map[string]func(*stage) (end func()){
 		"no master leads": (*stage).killMasters,
 		"the news is lost": func(st *stage) func() {
@@ -235,9 +224,7 @@ func TestTrustInNTPExpiresNoCellThatWasStampedAfterTheOutage(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := calm()
-			s.tablets.TrustNTP = true
-			onClocks(t, s, func(v *versions) {
+			onClocks(t, calm(), func(v *versions) {
 				table := v.createAging(tern.Rule{MaxAge: time.Hour})
 				time.Sleep(3 * time.Second)
 				restore, showNTP := v.blackout(nil), delayNTP(v.nodes()...)

@@ -324,7 +324,7 @@ func TestASilenceOutlivesALeaderThatCouldNotPublishIt(t *testing.T) {
 }
 
 // B174. NTP is right throughout. The servers sleep through a power cut of the rest, stamp a cell before any master leads, and are never heard.
-func TestTrustInNTPShortensNoLifeOfAPausedServersCell(t *testing.T) {
+func TestAnOutageShortensNoLifeOfAPausedServersCell(t *testing.T) {
 	t.Run("the storage nodes remember the write", func(t *testing.T) { writeAfterSleepingUnderNTP(t, func(*versions) {}) })
 	t.Run("they restart again", func(t *testing.T) {
 		writeAfterSleepingUnderNTP(t, func(v *versions) { toEach(v.stores, switchOff)() })
@@ -351,9 +351,7 @@ func TestTrustInNTPShortensNoLifeOfAPausedServersCell(t *testing.T) {
 }
 
 func writeAfterSleepingUnderNTP(t *testing.T, then func(*versions)) {
-	s := calm()
-	s.tablets.TrustNTP = true
-	onClocks(t, s, func(v *versions) {
+	onClocks(t, calm(), func(v *versions) {
 		table := v.createAging(tern.Rule{MaxAge: time.Hour})
 		v.awaitPut(table, "before")
 		time.Sleep(3 * time.Second)
@@ -536,10 +534,8 @@ func TestNoPauseIsTooShortToKeepItsCells(t *testing.T) {
 }
 
 // B189. Only the servers sleep while the masters are off. The storage nodes run on, and take the write a day after its timestamp.
-func TestTrustInNTPKeepsAWriteThatLeftNoTrace(t *testing.T) {
-	s := calm()
-	s.tablets.TrustNTP = true
-	onClocks(t, s, func(v *versions) {
+func TestAnOutageKeepsAWriteThatLeftNoTrace(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
 		table := v.createAging(tern.Rule{MaxAge: time.Hour})
 		v.awaitPut(table, "before")
 		time.Sleep(3 * time.Second)

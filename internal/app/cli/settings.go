@@ -22,7 +22,6 @@ func (a *app) settingsCommand() *cobra.Command {
 	flags.DurationVar(&given.MergeAfter, "merge-after", 0, "how long small neighbours go unused before they merge")
 	flags.Var(limitFlag{sizeFlag{&given.CompactionBytesPerS}}, "compaction-rate", "most that each server's compaction writes in a second; 0 for no limit")
 	flags.BoolVar(&given.Pushback, "pushback", false, "slow the writers to tablets whose compaction is behind")
-	flags.BoolVar(&given.TrustNTP, "trust-ntp", false, "count outages towards the age of cells if the kernels show NTP; a wrong time then deletes live cells")
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, _ []string) error {
 		change := tern.SettingsChange{
 			Automatic:           ifGiven(cmd, "automatic", &given.Automatic),
@@ -30,7 +29,6 @@ func (a *app) settingsCommand() *cobra.Command {
 			MergeAfter:          ifGiven(cmd, "merge-after", &given.MergeAfter),
 			CompactionBytesPerS: ifGiven(cmd, "compaction-rate", &given.CompactionBytesPerS),
 			Pushback:            ifGiven(cmd, "pushback", &given.Pushback),
-			TrustNTP:            ifGiven(cmd, "trust-ntp", &given.TrustNTP),
 		}
 		s, err := c.Settings(ctx)
 		if err == nil && change != (tern.SettingsChange{}) {
@@ -40,8 +38,8 @@ func (a *app) settingsCommand() *cobra.Command {
 			return err
 		}
 		out.either(s, func() {
-			out.printf("automatic        %t\ntablet-bytes     %s\nmerge-after      %v\ncompaction-rate  %s\npushback         %t\ntrust-ntp        %t\n",
-				s.Automatic, size(s.TabletBytes), s.MergeAfter, rateLimit(s.CompactionBytesPerS), s.Pushback, s.TrustNTP)
+			out.printf("automatic        %t\ntablet-bytes     %s\nmerge-after      %v\ncompaction-rate  %s\npushback         %t\n",
+				s.Automatic, size(s.TabletBytes), s.MergeAfter, rateLimit(s.CompactionBytesPerS), s.Pushback)
 		})
 		return nil
 	})

@@ -84,7 +84,6 @@ func resume(last clock.Record, t registry.Time, own reading) *judge {
 		}
 	}
 	j.offset = last.Offset() + t.OldLead
-	j.Synced = j.Synced && !j.Gap // Servers may have ended their wait with no leader, and chosen timestamps since the outage.
 	if last.Run == 0 {
 		j.run, j.published.Heard, j.inherited = own.Wall, own.Wall, own.Wall
 	} else if !j.vouching && last.Run-last.Heard > maxSilence { // The last leader may have fenced the silent server, and not lived to record that.
@@ -114,8 +113,8 @@ type round struct {
 	volumes  [][]string        // The names of each volume's storage nodes.
 }
 
-// weigh takes a round. trustNTP is the cluster's setting.
-func (j *judge) weigh(round round, trustNTP bool) {
+// weigh takes a round.
+func (j *judge) weigh(round round) {
 	readings := round.readings
 	first, v := j.weighed == 0, j.votesOf(readings)
 	waited := j.run < j.waitUntil
@@ -133,14 +132,9 @@ func (j *judge) weigh(round round, trustNTP bool) {
 		j.waitUntil = max(j.began+votesWait, j.run+v.ntpLeft)
 	}
 	if v.agreed {
-		j.follow(v, waited && trustNTP && j.Synced && v.synced)
+		j.follow(v)
 	} else if v.quorum || !first {
 		j.Differs, j.ignored = 0, 0
-	}
-	if !j.Gap && v.mostHeard {
-		j.Synced = v.synced && abs(v.median-j.now()) <= leastMove+v.blur // More may be a pause, and must not count with an outage.
-	} else if j.Gap && !waited {
-		j.Synced = false
 	}
 	j.recordWitnesses(readings)
 	j.weighed, j.checked = j.run, j.runWhenAsked(readings[0])
@@ -236,8 +230,8 @@ func (j *judge) recordWitnesses(readings []reading) {
 	j.Witnesses, j.Servers = next, servers
 }
 
-// follow moves the time to that on which most clocks agree. If trusted, an outage counts as running.
-func (j *judge) follow(v votes, trusted bool) {
+// follow moves the time to that on which most clocks agree.
+func (j *judge) follow(v votes) {
 	by := v.median - j.now()
 	if j.ignored = 0; !j.plausible(j.offset+by) && (j.Agreed || v.backers < 2) {
 		j.Differs, j.ignored = 0, by
@@ -252,9 +246,6 @@ func (j *judge) follow(v votes, trusted bool) {
 			drift := (j.run - j.weighed) / driftDivisor
 			j.run += min(max(by, -drift), drift)
 		}
-	case trusted && by > 0: // NTP tells how long it was, and not that no server woke and wrote in it.
-		j.run, j.Differs = j.run+by, 0
-		j.silenceAt = j.run
 	case j.Gap || by < -maxOffset || j.run-j.Differs >= agreeFor:
 		j.offset, j.Differs = j.offset+by, 0
 	default:

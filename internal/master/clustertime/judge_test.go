@@ -64,7 +64,7 @@ func (r *rig) pass(seconds int) {
 	for range seconds {
 		r.truth, r.uptime = r.truth+second, r.uptime+time.Second
 		r.advance(r.uptime)
-		r.weigh(round{append(r.readings(), r.stores()...), map[bool][]ids.Incarnation{false: {1}}[r.fenced], [][]string{{"0", "1", "2"}}}, false)
+		r.weigh(round{append(r.readings(), r.stores()...), map[bool][]ids.Incarnation{false: {1}}[r.fenced], [][]string{{"0", "1", "2"}}})
 		r.published = r.next(r.published, r.run+1)
 	}
 }
@@ -236,7 +236,7 @@ func TestALongPauseIsASilenceInVersion4(t *testing.T) {
 }
 
 // The clocks have been set after a short pause of all, and the power fails before the time has followed them.
-func TestTrustInNTPDoesNotTakeAnEarlierPauseForPartOfAnOutage(t *testing.T) {
+func TestAPauseJustBeforeAnOutageShortensNoLife(t *testing.T) {
 	const pause, age = 850_000, time.Minute
 	r := newRig(3)
 	r.adopt(registry.Vouching, r.published)
@@ -247,7 +247,7 @@ func TestTrustInNTPDoesNotTakeAnEarlierPauseForPartOfAnOutage(t *testing.T) {
 	r.pass(20)
 	r.truth, r.boot = r.truth+5*second+second/2, r.boot+1
 	r.judge = resume(r.published, r.Time, r.readings()[0])
-	r.weigh(round{readings: r.readings()}, true)
+	r.weigh(round{readings: r.readings()})
 	for ; r.truth < due; r.pass(1) {
 		if r.published.Cutoff(age) > stamp {
 			t.Fatalf("the cell has expired %d µs early, by %+v", due-r.truth, r.published)

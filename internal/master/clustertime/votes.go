@@ -48,10 +48,9 @@ func machinesOf(readings []reading) func(reading) string {
 
 // votes is what the machines' wall clocks said at one moment. Each machine has one.
 type votes struct {
-	heard     []int64 // In ascending order. Never empty.
-	mostHeard bool    // Those are of most of the machines.
-	latest    int64   // Of any one node.
-	blur      int64   // The most by which a reading can be off.
+	heard  []int64 // In ascending order. Never empty.
+	latest int64   // Of any one node.
+	blur   int64   // The most by which a reading can be off.
 
 	// A machine that has just booted has no vote until NTP has set its clock. ntpLeft is the longest that this can last.
 	ntpLeft int64
@@ -59,14 +58,13 @@ type votes struct {
 	median  int64 // Of those votes.
 	backers int   // How many are near it.
 	agreed  bool  // Those are most of the machines.
-	synced  bool  // Most of the machines are near it, and their kernels show NTP.
 }
 
 // votesOf takes readings that include the leader's own.
 func (j *judge) votesOf(readings []reading) (v votes) {
 	type machine struct {
-		walls             []int64
-		booting, unsynced bool
+		walls   []int64
+		booting bool
 	}
 	machines, machineOf := map[string]machine{}, machinesOf(readings)
 	timeout := ntpWithin
@@ -76,7 +74,7 @@ func (j *judge) votesOf(readings []reading) (v votes) {
 	for _, r := range readings {
 		m := machines[machineOf(r)]
 		if r.heard {
-			m.walls, m.unsynced = append(m.walls, r.wallAt(j.uptime)), m.unsynced || r.AwaitsNTP
+			m.walls = append(m.walls, r.wallAt(j.uptime))
 			v.latest, v.blur = max(v.latest, r.wallAt(j.uptime)), max(v.blur, (r.answered-r.asked)/2)
 			if left := min(ntpWithin-r.Uptime.Elapsed.Microseconds(), timeout); r.AwaitsNTP && left > 0 {
 				m.booting, v.ntpLeft = true, max(v.ntpLeft, left+second) // It is read again within that second.
@@ -84,7 +82,7 @@ func (j *judge) votesOf(readings []reading) (v votes) {
 		}
 		machines[machineOf(r)] = m
 	}
-	var cast, synced []int64
+	var cast []int64
 	for _, m := range machines {
 		if len(m.walls) == 0 {
 			continue
@@ -93,17 +91,13 @@ func (j *judge) votesOf(readings []reading) (v votes) {
 		if v.heard = append(v.heard, vote); !m.booting {
 			cast = append(cast, vote)
 		}
-		if !m.unsynced {
-			synced = append(synced, vote)
-		}
 	}
 	slices.Sort(v.heard)
 	most := func(n int) bool { return 2*n > len(machines) }
-	v.mostHeard = most(len(v.heard))
 	if v.quorum = most(len(cast)); v.quorum {
 		v.median = median(cast, j.now())
 		v.backers = len(near(cast, v.median, agreeWithin))
-		v.agreed, v.synced = most(v.backers), most(len(near(synced, v.median, maxOffset)))
+		v.agreed = most(v.backers)
 	}
 	return v
 }

@@ -65,7 +65,7 @@ func TestGoldenKeys(t *testing.T) {
 	server := must(r.Join(ctx, lease, "server-1", "server-1:1"))
 	moved := clock.History{Steps: []clock.Step{{Kind: clock.Move, Run: 5, Heard: 4, Offset: 3}}, Leaps: []clock.Leap{{From: 1, To: 2, By: 3}}}
 	check(term.PutTime(ctx, Watermark{}, clock.Record{Run: 1_800_000_000_000_000, Heard: 6, Term: 2, WaitUntil: 7, History: moved}, Time{
-		Witnesses: map[string]int64{"a B": 2}, Servers: map[string][]ids.Incarnation{"a B": {1}}, Gap: true, Agreed: true, Synced: true,
+		Witnesses: map[string]int64{"a B": 2}, Servers: map[string][]ids.Incarnation{"a B": {1}}, Gap: true, Agreed: true,
 	}))
 	check(r.PutStore(ctx, lease, Store{Name: "a", Domain: "rack-1", Addr: "a:1", Disk: "D", Run: 3, IntactSince: 2, Replaced: []KnownDisk{{Disk: "C", IntactSince: 1, Count: 7}}, Condition: Condition{Fill: 40}}))
 	check(term.SetDraining(ctx, "d", true))

@@ -114,7 +114,6 @@ type Time struct {
 	Servers map[string][]ids.Incarnation `json:",omitzero"`
 	Gap     bool                         `json:",omitzero"` // Some time has passed unmeasured, and the clocks have yet to say how much.
 	Agreed  bool                         `json:",omitzero"` // Most of the machines, and at least two, have agreed on the time before.
-	Synced  bool                         `json:",omitzero"` // Most of the machines had the cluster time, and their kernels showed NTP.
 	// Differs, unless it is zero, is the run count since which most clocks have been DiffersBy from the cluster time.
 	Differs   int64 `json:",omitzero"`
 	DiffersBy int64 `json:",omitzero"`

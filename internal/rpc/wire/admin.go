@@ -160,9 +160,6 @@ type Settings struct {
 	// Pushback slows the writers to tablets whose merging is behind. Without it,
 	// reads are slowed instead.
 	Pushback bool `json:"pushback"`
-	// TrustNTP counts an outage towards the age of cells, if most kernels showed NTP before and after it. Expiry is then prompt.
-	// It is off because a wrong source of time would delete live cells. Turn it on if the sources are sure: see journal/700.
-	TrustNTP bool `json:"trust_ntp"`
 }
 
 // DefaultSettings are those of a new cluster.
@@ -177,7 +174,6 @@ type SettingsChange struct {
 	MergeAfter          *time.Duration
 	CompactionBytesPerS *int64
 	Pushback            *bool
-	TrustNTP            *bool
 }
 
 // Changed returns s with a change.
@@ -187,7 +183,6 @@ func (s Settings) Changed(c SettingsChange) Settings {
 	s.MergeAfter = *cmp.Or(c.MergeAfter, &s.MergeAfter)
 	s.CompactionBytesPerS = *cmp.Or(c.CompactionBytesPerS, &s.CompactionBytesPerS)
 	s.Pushback = *cmp.Or(c.Pushback, &s.Pushback)
-	s.TrustNTP = *cmp.Or(c.TrustNTP, &s.TrustNTP)
 	return s
 }
 
