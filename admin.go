@@ -124,6 +124,12 @@ func (c *Client) DropMark(ctx context.Context, table string) (DropMark, error) {
 	return mark, classified(err)
 }
 
+// Time returns the time by which the cluster stamps puts, as of some moment of the call.
+func (c *Client) Time(ctx context.Context) (Timestamp, error) {
+	micros, err := c.inner.Time(ctx)
+	return Timestamp(micros), classified(err)
+}
+
 // TimeSpan is Micros timestamps in a row, beginning at From.
 type TimeSpan = wire.TimeSpan
 

@@ -777,3 +777,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2404](2404-b404-a-log-was-sealed-by-restored-records.md) B404: a log was recovered by the records of a restored etcd
 - [2388](2388-b388-an-old-backup-with-no-room.md) B388: an old backup expired early if the records were full
 - [2387](2387-b387-trust-in-ntp-deleted-live-cells.md) B387: with trust in NTP, a wrong source of time deleted live cells
+- [2396](2396-b396-reservations-across-servers.md) B396: Imports overwrote each other when the catalog changed servers
+- [2397](2397-b397-an-importers-clock.md) B397: An importer's fast clock hid later puts

@@ -51,6 +51,17 @@ func (c *Client) DropMark(ctx context.Context, name string) (DropMark, error) {
 	return mark, nil
 }
 
+// Time returns the cluster's time at some moment of the call, in microseconds.
+func (c *Client) Time(ctx context.Context) (int64, error) {
+	micros, err := toCatalog(ctx, c, wire.ClusterTime, &rpc.None{})
+	if errs.Is(err, errs.Unimplemented) { // As above.
+		return time.Now().UnixMicro(), nil
+	} else if err != nil {
+		return 0, err
+	}
+	return *micros, nil
+}
+
 // ReserveTimestamps returns the starts of spans that no other caller gets.
 func (c *Client) ReserveTimestamps(ctx context.Context, name string, spans []wire.TimeSpan) (starts []int64, _ error) {
 	var end int64

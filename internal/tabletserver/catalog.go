@@ -35,6 +35,8 @@ const bulkLookUp = 100
 func (s *server) handleCatalog(calls *rpc.Server) {
 	s.locating = make(chan struct{}, workclass.Cores())
 	wire.Locate.Handle(calls, s.locate)
+	s.reserved.turn = make(chan struct{}, 1)
+	wire.ClusterTime.Handle(calls, s.clusterTime)
 	wire.LastDrop.Handle(calls, s.lastDrop)
 	wire.ReserveTimestamps.Handle(calls, s.reserveTimestamps)
 	catalog.List.Handle(calls, s.list)

@@ -5,13 +5,14 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"sync"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -27,14 +28,46 @@ func (s *server) lastDrop(ctx context.Context, request *wire.LastDropRequest) (*
 	return &last, nil
 }
 
-// rememberedSpans is how many of the latest reservations are sure to be kept. Imports ask for timestamps near the present.
-const rememberedSpans = 1 << 16
+// clusterTime is the time by which the server would stamp a put.
+func (s *server) clusterTime(context.Context, *rpc.None) (*int64, error) {
+	now, err := s.timeAtCatalog()
+	return &now, err
+}
+
+// timeAtCatalog answers only while the server has the catalog's first tablet.
+func (s *server) timeAtCatalog() (micros int64, _ error) {
+	in, err := s.incarnation()
+	if err != nil {
+		return 0, err
+	}
+	snapshot, err := in.groups[ids.CatalogGroup].Snapshot(ids.Catalog, nil, false)
+	if err != nil {
+		return 0, err
+	}
+	snapshot.Close()
+	now, _, wait := s.time.Read()
+	if wait {
+		return 0, errs.New(errs.Busy, "the clocks have not been read or set since a reboot: imports wait for up to a minute")
+	}
+	return now.Micros, nil
+}
+
+const (
+	// rememberedSpans is how many of the latest reservations are sure to be kept. Imports ask for timestamps near the present.
+	rememberedSpans = 1 << 16
+	// markStepMicros is how far the mark in etcd is moved beyond what is needed, so that it is written once a second at most.
+	markStepMicros = 1_000_000
+	// maxMarkLeadMicros bounds how far that mark is ahead of the time. One that is twice as far is from clocks that have since been set back.
+	maxMarkLeadMicros = 15_000_000
+)
 
 // reservations keeps imports that choose their cells' timestamps from choosing the same.
+// A server gives out only timestamps over which it has itself moved a mark in etcd, so no two servers give the same.
 type reservations struct {
-	mu      sync.Mutex
-	byTable map[string][]reserved // In order, and apart.
-	taken   int64
+	turn           chan struct{}         // Held, by sending, while the other fields are used.
+	byTable        map[string][]reserved // In order, and apart.
+	taken          int64
+	floor, ceiling int64 // Where another server last left the mark, and where this one did.
 }
 
 type reserved struct {
@@ -42,8 +75,7 @@ type reserved struct {
 	number      int64 // By taken.
 }
 
-// reserveTimestamps answers only while the server has the catalog's first tablet.
-func (s *server) reserveTimestamps(_ context.Context, request *wire.ReserveTimestampsRequest) (*[]int64, error) {
+func (s *server) reserveTimestamps(ctx context.Context, request *wire.ReserveTimestampsRequest) (*[]int64, error) {
 	if len(request.Spans) > wire.MaxReservedSpans || slices.ContainsFunc(request.Spans, func(t wire.TimeSpan) bool {
 		return t.From < 0 || t.From > math.MaxInt64/2 || t.Micros <= 0 || t.Micros > wire.MaxReservedMicros
 	}) {
@@ -52,30 +84,66 @@ func (s *server) reserveTimestamps(_ context.Context, request *wire.ReserveTimes
 	if err := schema.CheckTableName(request.Name); err != nil {
 		return nil, err
 	}
-	in, err := s.incarnation()
+	r := &s.reserved
+	select {
+	case r.turn <- struct{}{}:
+		defer func() { <-r.turn }()
+	case <-ctx.Done():
+		return nil, errs.New(errs.Busy, "other reservations are waiting: %w", ctx.Err())
+	}
+	now, err := s.timeAtCatalog()
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := in.groups[ids.CatalogGroup].Snapshot(ids.Catalog, nil, false)
-	if err != nil {
-		return nil, err
+	for {
+		floor := r.floor
+		starts, end := r.takeAll(request.Name, request.Spans, now)
+		if err := r.cover(ctx, s.Registry, min(end, now+maxMarkLeadMicros), now); err != nil {
+			return nil, errs.New(errs.Busy, "timestamps cannot be reserved just now: %w", err)
+		}
+		if r.floor == floor { // Otherwise another server may have given those.
+			return &starts, nil
+		}
 	}
-	snapshot.Close()
-	return new(s.reserved.takeAll(request.Name, request.Spans)), nil
 }
 
-func (r *reservations) takeAll(table string, spans []wire.TimeSpan) []int64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+// cover moves the mark beyond a timestamp, unless this server has already.
+func (r *reservations) cover(ctx context.Context, marks *registry.Registry, end, now int64) error {
+	if end <= unlessSetBack(r.ceiling, now) {
+		return nil
+	}
+	var floor, ceiling int64
+	err := marks.MoveReserved(ctx, func(mark int64) int64 {
+		if floor = mark; mark == r.ceiling {
+			floor = r.floor
+		}
+		ceiling = max(end-end%1000, unlessSetBack(mark, now)) + markStepMicros
+		return ceiling
+	})
+	if err == nil {
+		r.floor, r.ceiling = floor, ceiling
+	}
+	return err
+}
+
+// unlessSetBack returns zero for a mark that no import should wait for.
+func unlessSetBack(mark, now int64) int64 {
+	if mark > now+2*maxMarkLeadMicros {
+		return 0
+	}
+	return mark
+}
+
+func (r *reservations) takeAll(table string, spans []wire.TimeSpan, now int64) (starts []int64, end int64) {
 	if r.byTable == nil {
 		r.byTable = map[string][]reserved{}
 	}
-	starts, end := make([]int64, len(spans)), int64(0)
+	starts, end = make([]int64, len(spans)), unlessSetBack(r.floor, now)
 	for i, span := range spans {
 		starts[i] = r.take(table, max(span.From, end), span.Micros)
 		end = starts[i] + span.Micros
 	}
-	return starts
+	return starts, end
 }
 
 // take returns the start of the first free span, at from or later.

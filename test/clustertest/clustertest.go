@@ -40,6 +40,8 @@ type Options struct {
 	CollectEvery, LostAfter           time.Duration
 	BucketHold                        time.Duration
 
+	Clock clock.Machine // Of the masters and servers. May be nil.
+
 	// AfterTxn, if not nil, is called when etcd has applied a transaction, and before its caller learns so.
 	AfterTxn func(ctx context.Context, ops []kv.Op)
 }
@@ -193,7 +195,7 @@ func (c *Cluster) start(name string, run func(context.Context, Parts) error) *No
 	out := &output{t: c.t, diary: &c.diary}
 	p := Parts{
 		Name: name, Listener: listener, Pool: rpc.NewPool(rpc.TCP{}), Registry: c.Registry, Abort: abort, Ready: func() { close(ready) },
-		Log: slog.New(slog.NewTextHandler(out, nil)).With("node", name),
+		Log: slog.New(slog.NewTextHandler(out, nil)).With("node", name), Clock: c.options.Clock,
 	}
 	go func() {
 		defer close(n.ended)

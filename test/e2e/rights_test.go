@@ -62,7 +62,7 @@ var allowed = map[string]string{
 	"label": bearers, "trace": bearers, "timeline": bearers, "elapsed": bearers, "call-off": bearers, "renew-terms": bearers, "confirm-terms": bearers, "relay": bearers,
 	"directory": bearers, "history": bearers, "list-tables": bearers, "describe": users, "locate": users, "forward": users, "status": monitors,
 	"relay-groups": bearers, "relay-readings": bearers, "relay-write": writers, "relay-outcome": writers, "relay-outcomes": writers,
-	"unflushed": users, "last-drop": users, "reserve-timestamps": writers,
+	"unflushed": users, "last-drop": users, "reserve-timestamps": writers, "cluster-time": bearers,
 	"read": readers, "reduce": readers, "write": writers, "put-if-absent": writers, "check-and-mutate": updaters, "modify": updaters,
 	"create-table": owners, "alter-table": owners, "drop-table": owners, "drop-rows": owners, "drop-ticket": owners,
 	"call-off-drops": owners,

@@ -7,6 +7,8 @@ import (
 
 // The calls that an import makes to the server of the catalog's first tablet.
 const (
+	// ClusterTime returns the time by which that server stamps puts, in microseconds.
+	ClusterTime = rpc.Method[rpc.None, int64]("cluster-time")
 	// LastDrop returns the highest ticket that any of a table's tablets has.
 	LastDrop = rpc.Method[LastDropRequest, ids.Ticket]("last-drop")
 	// ReserveTimestamps returns where each span starts, once it has been moved past those of other callers and the one before it.

@@ -44,7 +44,7 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Write, ID: request.(*SharedWrite).Table}
 	case string(AskOutcome):
 		return Need{Right: access.Write, ID: request.(*OutcomeRequest).Table}
-	case string(RelayGroups), string(RelayReadings):
+	case string(RelayGroups), string(RelayReadings), string(ClusterTime):
 		return Need{Right: access.Known, Table: access.All}
 	case string(Read):
 		return Need{Right: access.Read, ID: request.(*ReadRequest).Table}

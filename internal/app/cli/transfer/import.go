@@ -69,6 +69,7 @@ type Import struct {
 	// Repeats is set when Run returns nil. It is of all the runs.
 	Repeats Repeats
 
+	clock clusterClock
 	noted bool // OnNote has had a note of the mapping.
 }
 
@@ -127,7 +128,7 @@ func (im *Import) job() string {
 // firstTimestamp is for the cells that have none.
 func (im *Import) firstTimestamp() tern.Timestamp {
 	if im.Timestamp == tern.ServerTime {
-		return tern.At(time.Now().Truncate(time.Millisecond)) // As Bigtable's clients expect.
+		return im.clock.now() / 1000 * 1000 // As Bigtable's clients expect.
 	}
 	return im.Timestamp
 }
@@ -150,6 +151,11 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 		}
 		defer closePartial(lock)
 	}
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	if err := im.clock.follow(watching, im.Client); err != nil {
+		return err
+	}
 	earlier, err := im.load(ctx, checkpoint{Job: im.job(), Timestamp: im.firstTimestamp()})
 	if err != nil {
 		return err
@@ -161,9 +167,7 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	reading, stopReading := outlast(ctx, readGrace)
 	defer stopReading(nil)
 	text := newCutter(ctx, reading, in, im.layout())
-	watching, stopWatching := context.WithCancel(ctx)
-	defer stopWatching()
-	parse, blank, err := im.prepare(watching, text, earlier.Timestamp)
+	parse, blank, err := im.prepare(keepTo(watching, earlier.TableID), text, earlier.Timestamp)
 	if err == nil {
 		err = im.save(earlier)
 	}
@@ -329,7 +333,7 @@ func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, bl
 		}
 		c := &chunk{bytes: from.bytes, crc: from.crc, lines: from.lines, parsed: make(chan struct{}), entries: blank, err: err}
 		if im.stampsAsItReads() && began >= earlier.Bytes && err == nil {
-			c.timestamp = stamps.next(began, tern.At(time.Now()))
+			c.timestamp = stamps.next(began, im.clock.now())
 		}
 		go func() {
 			defer close(c.parsed)

@@ -14,6 +14,9 @@ func (im *Import) Preview(ctx context.Context, in io.Reader, records int64, show
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	text := newCutter(ctx, ctx, in, im.layout())
+	if err := im.clock.follow(ctx, im.Client); err != nil {
+		return err
+	}
 	parse, blank, err := im.prepare(ctx, text, im.firstTimestamp())
 	if err != nil {
 		return err

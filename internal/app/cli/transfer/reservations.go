@@ -96,7 +96,7 @@ func (r *course) await(ctx context.Context, own, highest tern.Timestamp) error {
 	if r.Timestamp != tern.ServerTime || highest <= max(own, r.awaited) {
 		return nil
 	}
-	now := max(tern.At(time.Now()), own, r.awaited)
+	now := max(r.clock.now(), own, r.awaited)
 	r.awaited = ceilMillisecond(highest)
 	return backoff.Sleep(ctx, time.Duration(r.awaited-now)*time.Microsecond)
 }

@@ -7,9 +7,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/test/clustertest"
 )
 
 // B322. The progress files say that all the imports began in one millisecond.
@@ -123,4 +126,57 @@ func TestBugAnImportReservesOnlyTheMillisecondsThatItUses(t *testing.T) {
 	starts, err := r.client.ReserveTimestamps(t.Context(), "t", []tern.TimeSpan{{From: int64(nine), Micros: 1}})
 	testkit.Check(t, err)
 	testkit.Equal(t, "the microseconds reserved", starts[0]-int64(nine), 5000)
+}
+
+// B396. The progress files say that all the imports began in one millisecond.
+func TestBugImportsOverwriteNothingAcrossAChangeOfTheCatalogsServer(t *testing.T) {
+	r := rigWith(t, clustertest.Options{Servers: 1})
+	job, began := r.job("t", CSV), tern.At(time.Now().Truncate(time.Millisecond))
+	job.Resume = true
+	for i, leave := range []func(){r.cluster.Servers[0].Stop, func() { r.cluster.KillServer(1) }, nil} {
+		im := &Import{Job: job, Timestamp: tern.ServerTime}
+		testkit.Check(t, im.save(checkpoint{Version: checkpointVersion, Job: im.job(), Timestamp: began}))
+		testkit.Check(t, im.Run(t.Context(), strings.NewReader("key,f:v\n"+strings.Repeat("k,1\n", 100))))
+		testkit.Equal(t, "the cells", len(r.cells("t")), (i+1)*100)
+		if leave != nil {
+			r.cluster.StartServer()
+			leave()
+		}
+	}
+}
+
+// offsetClock is that of a cluster from which the importer's differs.
+type offsetClock struct {
+	clock.Machine
+	by time.Duration
+}
+
+func (c offsetClock) Wall() int64 { return c.Machine.Wall() + c.by.Microseconds() }
+
+// B397.
+func TestBugAnImportFallsBetweenThePutsAroundItWhateverItsClock(t *testing.T) {
+	for _, by := range []time.Duration{-time.Hour, -time.Second, time.Hour} {
+		t.Run(by.String(), func(t *testing.T) {
+			r := rigWith(t, clustertest.Options{Clock: offsetClock{clock.OrProcess(nil), by}})
+			for _, stream := range []bool{false, true} {
+				im := &Import{Job: r.job(fmt.Sprint(stream), CSV), Timestamp: tern.ServerTime, Stream: stream}
+				table := r.client.Table(im.Table)
+				put := func(value string) {
+					time.Sleep(2 * time.Millisecond)
+					testkit.Check(t, table.Apply(t.Context(), []byte("k"), tern.Put("f", []byte("v"), tern.ServerTime, []byte(value))))
+					time.Sleep(2 * time.Millisecond)
+				}
+				put("before")
+				testkit.Check(t, im.Run(t.Context(), strings.NewReader("key,f:v\nk,imported\n")))
+				put("after")
+				row, err := table.Get(t.Context(), []byte("k"))
+				testkit.Check(t, err)
+				var values []string
+				for _, c := range row.Cells {
+					values = append(values, string(c.Value))
+				}
+				testkit.Equal(t, "the versions", strings.Join(values, " "), "after imported before")
+			}
+		})
+	}
 }

@@ -33,9 +33,11 @@ type rig struct {
 	client  *tern.Client
 }
 
-func newRig(t *testing.T) rig {
+func newRig(t *testing.T) rig { return rigWith(t, clustertest.Options{}) }
+
+func rigWith(t *testing.T, o clustertest.Options) rig {
 	t.Parallel()
-	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster := clustertest.Start(t, o)
 	client, err := tern.Connect(t.Context(), cluster.Seeds()...)
 	testkit.Check(t, err)
 	t.Cleanup(client.Close)

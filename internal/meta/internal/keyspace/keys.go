@@ -76,6 +76,9 @@ const (
 	// This key holds an attempt, from the vote that accepts a loss until a person confirms the recovery.
 	AttemptKey = Root + "attempt"
 
+	// This key holds a timestamp beyond all that servers have reserved for imports.
+	ReservedKey = Root + "reserved"
+
 	RootsPrefix = Root + "catalog/"
 
 	// Followed by writer, tablet group and Seq, so that a log lists in order.
@@ -144,7 +147,7 @@ var (
 	unsavedKeys = []string{
 		ClusterKey + "/", VotesPrefix, OffersPrefix, RestoringKey, DeletesHeldKey, SequenceKey, EventsPrefix, PagesPrefix, PinsPrefix, ComplaintsPrefix,
 		EarlierLeaderKey, LeaderKey, MastersPrefix, ServersPrefix, UnsteadyPrefix,
-		RunningPrefix, HeldPrefix, HeldRowsPrefix, ClosingPrefix, ReceiptsPrefix, StoppedPrefix, SwapKey,
+		RunningPrefix, HeldPrefix, HeldRowsPrefix, ClosingPrefix, ReceiptsPrefix, StoppedPrefix, SwapKey, ReservedKey,
 	}
 	// routineKeys are prefixes of keys that change every second. An older value of one is still true.
 	routineKeys = []string{HorizonKey, TimeKey, CountsPrefix}
