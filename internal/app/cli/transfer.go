@@ -165,7 +165,7 @@ func complainTo(w io.Writer, im *transfer.Import, name string) {
 // reportImport counts as imported only the cells that the table can be expected to have.
 func reportImport(im *transfer.Import, name string, out *output) (err error) {
 	expired, repeated, replaced := int(im.Expired.Load()), int(im.Repeats.Same), int(im.Repeats.Replaced)
-	cells, bad := int(im.Cells.Load())-expired-repeated-replaced, int(im.BadLines.Load())
+	cells, bad := int(im.Cells.Load())-expired-repeated-replaced-int(im.Repeats.Unchecked), int(im.BadLines.Load())
 	counts := map[string]int{"cells": cells, "bad_lines": bad}
 	if bad > 0 {
 		err = fmt.Errorf("left out %s, listed above; the others were imported", count(bad, "bad line"))
@@ -189,7 +189,8 @@ func reportImport(im *transfer.Import, name string, out *output) (err error) {
 	}
 	if n := int(im.Repeats.Unchecked); n > 0 {
 		counts["unchecked"] = n
-		notes += fmt.Sprintf(" The last %s may include repeats, since %v.", count(n, "cell"), im.Repeats.WhyUnchecked)
+		err = errors.Join(err, fmt.Errorf("all was written, but the last %s may have replaced others, and are not counted: %w",
+			count(n, "cell"), im.Repeats.WhyUnchecked))
 	}
 	out.either(counts, func() { out.printf("Imported %s.%s\n", count(cells, "cell"), notes) })
 	return err

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,8 +25,6 @@ const (
 	// Each part goes to a temporary file in blocks. So a ledger holds 32 MiB, and needs no file for two million cells.
 	ledgerBlockBytes = 128 << 10
 	ledgerEntryBytes = 16
-	// maxPipeLedgerBytes bounds that file for an input that may never end.
-	maxPipeLedgerBytes = 1 << 30
 	// An entry's second word has the line's number above this many bits of the value's hash.
 	valueBits = 24
 
@@ -54,18 +53,13 @@ type ledger struct {
 		held    []byte
 		spilled []int64 // Where its blocks are in the file.
 	}
-	file       *os.File
-	size, room int64
-	found      Repeats
+	file    *os.File
+	size    int64
+	endless bool // The input may be, so the file takes at most half of the free space.
+	found   Repeats
 }
 
-func newLedger(endless bool) *ledger {
-	b := &ledger{seed: maphash.MakeSeed(), room: 1 << 62}
-	if endless {
-		b.room = maxPipeLedgerBytes
-	}
-	return b
-}
+func newLedger(endless bool) *ledger { return &ledger{seed: maphash.MakeSeed(), endless: endless} }
 
 func (b *ledger) close() {
 	if b.file != nil {
@@ -96,13 +90,14 @@ func (b *ledger) add(l *line) {
 }
 
 func (b *ledger) spill(block []byte) (err error) {
-	if b.size >= b.room {
-		return errors.New("so much of a pipe is not remembered")
-	}
 	if b.file == nil {
 		if b.file, err = os.CreateTemp("", "tern-import-"); err == nil {
 			err = os.Remove(b.file.Name())
 		}
+	}
+	var disk syscall.Statfs_t
+	if err == nil && b.endless && syscall.Fstatfs(int(b.file.Fd()), &disk) == nil && uint64(b.size) > disk.Bavail*uint64(disk.Bsize) {
+		err = errors.New("it has taken half of the free space")
 	}
 	if err == nil {
 		_, err = b.file.WriteAt(block, b.size)
