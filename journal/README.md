@@ -779,3 +779,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2387](2387-b387-trust-in-ntp-deleted-live-cells.md) B387: with trust in NTP, a wrong source of time deleted live cells
 - [2396](2396-b396-reservations-across-servers.md) B396: Imports overwrote each other when the catalog changed servers
 - [2397](2397-b397-an-importers-clock.md) B397: An importer's fast clock hid later puts
+- [2398](2398-b398-binary-parquet-keys.md) B398: Binary Parquet keys that looked like text lost their spaces
+- [2399](2399-b399-a-bridges-column-case.md) B399: A bridge made a column `Speed` beside an import's `speed`
+- [2400](2400-b400-unchecked-cells-were-counted.md) B400: An import counted cells that it had not compared

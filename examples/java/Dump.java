@@ -7,7 +7,7 @@ import org.apache.hadoop.hbase.client.*;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
- * Writes every version of every cell as the CSV that `tern import` takes. It reads from whatever the hbase-site.xml on the
+ * Writes every version of every cell as the CSV that `tern import --escaped` takes. It reads from whatever the hbase-site.xml on the
  * class path names: HBase, or Cloud Bigtable through Google's adapter. Usage: Dump TABLE FILE [START [END]]
  */
 public class Dump {

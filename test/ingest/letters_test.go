@@ -59,3 +59,20 @@ func TestLettersStayOnceTheReadingsHaveNoAgeLimit(t *testing.T) {
 		return err == nil && !letters.Families[0].Rule.CountsAge()
 	})
 }
+
+// B399.
+func TestBugABridgeMakesNoColumnBesideAnImportsInAnotherCase(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	b, publish := r.bridge("%s", mosquitto.command()), mosquitto.publisher()
+	writeFile(t, r.dir, "in.csv", "device,time,speed,Fuel\na,"+nine+",1,2\n")
+	r.tern("import readings in.csv --key {device}#{time} --keep-case").exits(0)
+	speed, fuel := `{"device":"b","time":"`+nine+`","Speed":3}`, `{"device":"c","time":"`+nine+`","fuel":4}`
+	testkit.Check(t, publish(t.Context(), message{"b", []byte(speed)}, message{"c", []byte(fuel)}))
+	b.until("both are settled", func() bool { return b.written()+int(b.metric(`tern_ingest_set_aside_total{reason="bad"}`)) == 2 })
+	reasons, _ := r.letters()
+	contains(t, reasons[speed], `"Speed" beside the table's "speed"`, "--lower-case")
+	contains(t, reasons[fuel], `"fuel" beside the table's "Fuel"`)
+	r.tern("ingest replay readings --key {device}#{time} --lower-case").exits(0)
+	contains(t, r.cells(), "speed=1", "speed=3")
+}

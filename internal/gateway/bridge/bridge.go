@@ -150,6 +150,7 @@ func New(ctx context.Context, o Options) (*Bridge, error) {
 	}
 	b := &Bridge{Options: o, tableID: ids.Table(id), family: family.Name, rule: family.Rule, maxBytes: table.MaxBytes}
 	b.waitLog.Interval, b.badLog.Interval, b.badLog.First = logEvery, logEvery, 10
+	o.Mapping.CompareWith(ctx, o.Client.Table(o.Table), family.Name)
 	b.expiry, err = mapping.WatchExpiry(ctx, o.Table, o.Client.ExpiredBefore)
 	return b, err
 }

@@ -40,6 +40,7 @@ type Mapping struct {
 	times       Times
 	template    template
 	required    []string // The fields of the key, and the time.
+	binary      []bool   // For each of those: any of its bytes may be part of a number.
 	time        int      // Among those, or -1.
 	untimed     bool     // By NoTime.
 	spellings   spellings
@@ -83,8 +84,15 @@ func (m *Mapping) require(name string) int {
 	if at := slices.IndexFunc(m.required, func(n string) bool { return strings.EqualFold(n, name) }); at >= 0 {
 		return at
 	}
-	m.required = append(m.required, name)
+	m.required, m.binary = append(m.required, name), append(m.binary, name == "@key") // Kafka's key has no type.
 	return len(m.required) - 1
+}
+
+// SetBinary says that a field's type is bytes, so a key keeps those that look like spaces. It must come before the first record.
+func (m *Mapping) SetBinary(field string) {
+	for i, name := range m.required {
+		m.binary[i] = m.binary[i] || strings.EqualFold(name, field)
+	}
 }
 
 // Required returns the names of the fields that every record must have, in any case.
@@ -271,7 +279,7 @@ func (m *Mapper) check(fields []Field) error {
 		}
 	}
 	for i, at := range m.layout.required {
-		if len(trimmed(m.required[i], fields[at].Value)) == 0 {
+		if len(trimmed(fields[at].Value, m.binary[i])) == 0 {
 			return fmt.Errorf("its %s is empty, and --key or --time needs it", m.required[i])
 		}
 	}
@@ -284,7 +292,7 @@ func (m *Mapper) makeKey(fields []Field, timestamp int64) (err error) {
 		p := &m.template.parts[i]
 		switch value := fields[m.layout.required[p.field]].Value; {
 		case p.isText():
-			m.key, err = p.appendText(m.key, value)
+			m.key, err = p.appendText(m.key, value, m.binary[p.field])
 		case p.digits > 0:
 			m.key, err = p.appendNumber(m.key, value)
 		case p.field == m.time:

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/terntables/tern"
@@ -29,56 +31,66 @@ const (
 
 // spellings names columns. What the table has never changes a name: it only shows that one is in doubt.
 type spellings struct {
-	chosen  Case
-	inTable map[string]bool
-	unread  error // Why the table's are not known.
+	chosen Case
+	sample func() (columns, error) // Nil if names are not compared with the table's.
 }
 
-// SampleColumns has the mapping refuse a field whose column a family of the table has only in another case, unless SetCase has settled that.
-// It must come before the first record. If it fails, as with a token that may only write, the rows that this matters to have a note.
-func (m *Mapping) SampleColumns(ctx context.Context, table *tern.Table, family string) {
-	if m.spellings.chosen != ByFormat {
-		return
+// columns has some qualifiers, by their lower case.
+type columns map[string][]string
+
+// CompareWith has the mapping refuse a field whose column a family of the table has only in another case, unless SetCase has settled that.
+// It must come before the first record, at which it reads the table. If that fails, as with a token that may only write, rows with capitals have a note.
+func (m *Mapping) CompareWith(ctx context.Context, table *tern.Table, family string) {
+	if m.spellings.sample = nil; m.spellings.chosen == ByFormat {
+		m.spellings.sample = sync.OnceValues(func() (columns, error) { return sampleColumns(ctx, table, family) })
 	}
+}
+
+func sampleColumns(ctx context.Context, table *tern.Table, family string) (columns, error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	ofFamily := tern.Chain(tern.InFamily(family), tern.Newest(1), tern.FirstCells(sampledColumns))
 	filter := tern.Chain(tern.Interleave(ofFamily, tern.FirstCells(1)), tern.StripValues()) // Every row counts towards the limit.
-	m.spellings.inTable = map[string]bool{}
+	found := columns{}
 	for _, direction := range [][]tern.ReadOption{nil, {tern.Reverse()}} {
 		for row, err := range table.Scan(ctx, tern.All(), append(direction, tern.Where(filter), tern.Limit(sampledRows))...) {
 			if err != nil {
-				m.spellings.unread = fmt.Errorf("the table's columns cannot be read, so their case is not compared with the fields': %w", err)
-				return
+				return nil, fmt.Errorf("the table's columns cannot be read, so their case is not compared with the fields': %w", err)
 			}
 			for _, c := range row.Cells {
-				if c.Family == family {
-					m.spellings.inTable[string(c.Qualifier)] = true
+				if name, lower := string(c.Qualifier), string(bytes.ToLower(c.Qualifier)); c.Family == family && !slices.Contains(found[lower], name) {
+					found[lower] = append(found[lower], name)
 				}
 			}
 		}
 	}
+	return found, nil
 }
 
-// SetCase must come before SampleColumns.
+// SetCase must come before CompareWith.
 func (m *Mapping) SetCase(c Case) { m.spellings.chosen = c }
 
 // Case returns what SetCase was given.
 func (m *Mapping) Case() Case { return m.spellings.chosen }
 
 // HeaderName returns the column of a field in a header, whose capitals are often a spreadsheet's or a database's.
-func (m *Mapping) HeaderName(name []byte) ([]byte, error) {
+func (m *Mapping) HeaderName(name []byte) []byte {
 	if m.spellings.chosen == KeepCase {
-		return name, nil
+		return name
 	}
-	lower := bytes.ToLower(name)
-	return lower, m.spellings.check(lower, name)
+	return bytes.ToLower(name)
 }
 
 // check refuses a new column beside one that may or may not be the same field's.
-func (s *spellings) check(column, other []byte) error {
-	if s.inTable[string(other)] && !s.inTable[string(column)] {
-		return fmt.Errorf("it would make the column %.64q beside the table's %.64q: say which is meant with --keep-case or --lower-case", column, other)
+func (s *spellings) check(l *layout, name, lower string, fields map[string]int) error {
+	inTable, err := s.sample()
+	if err != nil && name != lower {
+		l.note = err.Error()
+	}
+	for _, other := range inTable[lower] {
+		if _, hasBoth := fields[other]; !hasBoth && !slices.Contains(inTable[lower], name) {
+			return fmt.Errorf("it would make the column %.64q beside the table's %.64q: say which is meant with --keep-case or --lower-case", name, other)
+		}
 	}
 	return nil
 }
@@ -93,11 +105,8 @@ func (s *spellings) nameColumns(l *layout, fields map[string]int) error {
 			return fmt.Errorf("it has both %.64q and %.64q, which --lower-case would make one", l.names[other], name)
 		case s.chosen == LowerCase:
 			name, fields[string(lower)] = lower, at
-		case hasLower:
-		case s.unread != nil:
-			l.note = s.unread.Error()
-		default:
-			if err := s.check(name, lower); err != nil {
+		case s.sample != nil:
+			if err := s.check(l, string(name), string(lower), fields); err != nil {
 				return err
 			}
 		}

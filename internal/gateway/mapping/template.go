@@ -120,18 +120,18 @@ func (t *template) delimit() error {
 	return nil
 }
 
-// trimmed drops the spaces around a text. Kafka's key has no type, so any of its bytes may be part of a number.
-func trimmed(field string, value []byte) []byte {
-	if text := bytes.TrimSpace(value); len(text) < len(value) && field != "@key" && keys.IsText(value) {
+// trimmed drops the spaces around a text.
+func trimmed(value []byte, binary bool) []byte {
+	if text := bytes.TrimSpace(value); len(text) < len(value) && !binary && keys.IsText(value) {
 		return text
 	}
 	return value
 }
 
 // appendText drops the spaces around a name, which would else make it another device's, unless the format says not to.
-func (p *part) appendText(key, value []byte) ([]byte, error) {
+func (p *part) appendText(key, value []byte, binary bool) ([]byte, error) {
 	if p.format == "" {
-		value = trimmed(p.name, value)
+		value = trimmed(value, binary)
 		if n := len(value) - len("+14"); n > 0 && value[n] == '+' && exponent.Match(value) {
 			return key, fmt.Errorf("its %s, %.64s, has an exponent, so a spreadsheet may have rounded several to one: "+
 				"save it in full, or write {%[1]s:text} in --key", p.name, value)

@@ -103,7 +103,7 @@ func TestWhatIsAmbiguousIsABadLine(t *testing.T) {
 		{rows + `u:\x00\x07,1,user:\x01`, "u:\x00\x07 f:a@1=user:\x01", "", 0},
 		{rows + `D:\xdata,1,v`, "", "--literal", 1},
 		{rows + `k\x00,1,\xc3\xa9` + "\n" + `l,1,C:\logs\a.log`, "k\x00 f:a@1=é|" + `l f:a@1=C:\logs\a.log`, "", 0},
-		{cellHeader + "\n" + `k,f,a,1,D:\x64` + "\n" + `k,f,b,1,a\x86`, "k f:b@1=a\x86", "--literal", 1},
+		{cellHeader + "\n" + `k,f,a,1,D:\x64` + "\n" + `k,f,b,1,\x86z`, "k f:b@1=\x86z", "--literal", 1},
 		{object(`"value":"C:\\fw\\x64\\ecu.bin"`), "", "--literal", 1},
 		{object(`"value":"bin\\x86"`), "", "--literal", 1},
 		{rows + "a,1,x\nb,,y\n", "a f:a@1=x", "3-3: its timestamp is empty", 1},
@@ -154,23 +154,16 @@ func TestValuesThatAreALittleLikeNamesAreNoHeader(t *testing.T) {
 	}
 }
 
-// This is the documented limit. A script that means a path by one of these writes the very file that an export of the byte does, or that the manual shows.
-func TestAPathThatIsAlsoTheUsualSpellingOfAByteIsTheByteUnlessLiteral(t *testing.T) {
+func TestAFlagSettlesWhetherAFieldIsAPathOrBytes(t *testing.T) {
 	r := newRig(t)
-	from := r.job("from", CSV)
-	testkit.Check(t, r.client.Table("from").Apply(t.Context(), []byte("k"), tern.Put("f", []byte("a"), 1, []byte("bin\x86"))))
-	exported := cellHeader + "\n" + `k,f,a,1,bin\x86` + "\n"
-	if got := r.exportText(from, 1); got != exported {
-		t.Fatalf("the export is %q", got)
-	}
-	for i, c := range []struct{ text, asByte, asPath string }{
-		{exported, "bin\x86", `bin\x86`},
-		{"key,timestamp,f:a\n" + `k,1,truck-7\x00`, "truck-7\x00", `truck-7\x00`},
+	for i, c := range []struct {
+		escapes     Escapes
+		field, want string
+	}{
+		{Escaped, `bin\x86`, "bin\x86"}, {Literal, `bin\x86`, `bin\x86`}, {Cautious, `truck-7\x00`, "truck-7\x00"}, {Literal, `truck-7\x00`, `truck-7\x00`},
 	} {
-		for escapes, want := range map[Escapes]string{Cautious: c.asByte, Literal: c.asPath} {
-			if got, bad := r.outcome(&Import{Escapes: escapes}, fmt.Sprint("t", i, "-", escapes), CSV, c.text); got != "k f:a@1="+want {
-				t.Errorf("%q gave %q, and the bad lines %s", c.text, got, bad)
-			}
+		if got, bad := r.outcome(&Import{Escapes: c.escapes}, fmt.Sprint("t", i), CSV, cellHeader+"\nk,f,a,1,"+c.field); got != "k f:a@1="+c.want {
+			t.Errorf("%+v gave %q, and the bad lines %s", c, got, bad)
 		}
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/atomicfile"
 	"github.com/terntables/tern/internal/model/keys"
-	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // Export writes the rows of a table as text.
@@ -220,9 +219,9 @@ func (ex *Export) chooseLines(ctx context.Context) error {
 	case JSONLines:
 		ex.appendRow = numeric.appendJSON
 	case CSV:
-		ex.appendRow = cellLines{',', rowtext.AppendField, numeric}.appendRow
+		ex.appendRow = cellLines{',', csvSpelling, numeric}.appendRow
 	case Parquet:
-		ex.appendRow = cellLines{'\t', func(out, raw []byte) []byte { return keys.AppendEscaped(out, raw, `\x`) }, numeric}.appendRow
+		ex.appendRow = cellLines{'\t', parquetSpelling, numeric}.appendRow
 	}
 	return err
 }

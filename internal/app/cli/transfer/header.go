@@ -214,7 +214,9 @@ func (h *header) parse(e *entries, record []byte) (key []byte, err error) {
 	if joined {
 		return nil, errors.New(`its quotes join lines that each look whole: remove a stray quote, or write the line breaks as \x0a`)
 	}
-	if marked {
+	if marked && e.beginsAnotherFile() {
+		return nil, errOtherHeader
+	} else if marked {
 		return nil, errors.New("it begins with a byte order mark, as another file does: import each file by itself")
 	}
 	var timestamp []byte

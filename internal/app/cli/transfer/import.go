@@ -277,7 +277,7 @@ func (im *Import) prepare(ctx context.Context, text *cutter, timestamp tern.Time
 	if err != nil {
 		return nil, blank, err
 	}
-	blank.mapping.SampleColumns(ctx, im.Client.Table(im.Table), family.Name)
+	blank.mapping.CompareWith(ctx, im.Client.Table(im.Table), family.Name)
 	parse, err := im.readingsParser(text, blank.families.Find([]byte(family.Name)))
 	return parse, blank, err
 }

@@ -91,7 +91,7 @@ func TestBugTotalsAndHeadersAreToldFromData(t *testing.T) {
 		meaning{text: sheet + "Total,124,81\n", allData: true, values: "124|81|" + values},
 
 		meaning{text: sheet + "truck-3,124,81\ntruck-4,offline,unknown\nvan,NA,null\nyard,5,6\n", values: values + "|124|81|offline|unknown|NA|null|5|6"},
-		meaning{text: "key,f:a\na,1\nb,2\nc,3\nd,text\ntotal,10\n", values: "1|2|3|text|10"},
+		meaning{text: "key,f:a\na,1\nb,2\nc,3\nd,text\ntotal,10\n", values: "1|2|3|text", cause: "6: it looks like a line of totals"},
 		meaning{text: "id,time,a,b\nx,8s,a,id\ny,9s,1,2\n", key: "{id}#{time}", values: "a|id|1|2"},
 		meaning{text: "id,a,b,c\nx,130,a,id\n", key: "{id}", values: "130|a|id"},
 		meaning{text: "key,timestamp,f:a,f:b\nx,2027-01-08T09:00:00Z,key,value\n", values: "key|value"},

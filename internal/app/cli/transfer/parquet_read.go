@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,6 +36,8 @@ func (im *Import) openParquet(in io.ReaderAt, size int64, read *atomic.Int64) (_
 	columns, err := columnsOf(file)
 	if err == nil && im.Readings == nil {
 		err = readAsExport(columns, im.Escapes)
+	} else if err == nil {
+		markBinary(columns, im.Readings.Mapping)
 	}
 	if err != nil {
 		return nil, 0, err
@@ -110,6 +113,22 @@ func columnsOf(file *parquet.File) ([]parquetColumn, error) {
 func errType(column *parquet.Column, name any) error {
 	return fmt.Errorf("column %s has the type %v, which cannot be imported: cast it to text", strings.Join(column.Path(), "."), name)
 }
+
+// markBinary tells a mapping which of the fields that it needs are bytes, and no text.
+func markBinary(columns []parquetColumn, m *mapping.Mapping) {
+	for _, c := range columns {
+		if t := c.leaf.Type(); logicalType(t) != nil || t.Kind() != parquet.ByteArray && t.Kind() != parquet.FixedLenByteArray {
+			continue
+		}
+		for _, field := range m.Required() {
+			if slices.EqualFunc(listIndex.Split(field, len(c.name)), c.name, strings.EqualFold) {
+				m.SetBinary(field)
+			}
+		}
+	}
+}
+
+var listIndex = regexp.MustCompile(`\.\d+\b`)
 
 // readAsExport requires the columns of an export, in any order and case. Their texts have escapes of their own.
 func readAsExport(columns []parquetColumn, escapes Escapes) error {

@@ -174,9 +174,7 @@ func (h *readingsHeader) nameColumns(note func(string)) (err error) {
 	var example []byte
 	for i, name := range h.names {
 		name = bytes.TrimSpace(name)
-		if column, err := h.Mapping.HeaderName(name); err != nil {
-			return fmt.Errorf("the header: %w", err)
-		} else if !bytes.Equal(name, column) {
+		if column := h.Mapping.HeaderName(name); !bytes.Equal(name, column) {
 			example, name = name, column
 		}
 		h.required = append(h.required, slices.ContainsFunc(h.Mapping.Required(), func(n string) bool { return sameName(name, []byte(n)) }))
@@ -196,13 +194,16 @@ func (h *readingsHeader) nameColumns(note func(string)) (err error) {
 // parse is the parser of the lines that follow.
 func (h *readingsHeader) parse(e *entries, record []byte) (key []byte, err error) {
 	joined := h.dialect.joinsWholeLines(record, len(h.names))
-	record = bytes.TrimPrefix(record, []byte(byteOrderMark)) // Files may have been joined.
+	record, marked := bytes.CutPrefix(record, []byte(byteOrderMark)) // Files may have been joined.
 	if e.fields, err = h.dialect.appendFields(e.fields[:0], record); err != nil {
 		return nil, err
 	}
 	e.keepFields(hasTimeAt(e.fields, h.timeAt, h.names))
 	if err := h.checkFields(e); err != nil {
 		return nil, err
+	}
+	if marked && e.beginsAnotherFile() {
+		return nil, errLikeHeader
 	}
 	if joined {
 		return nil, errors.New("its quotes join lines that each look whole: remove a stray quote")
@@ -239,8 +240,8 @@ func (h *readingsHeader) checkFields(e *entries) error {
 	return nil
 }
 
-// isHeader reports whether a record has the name of a field that the mapping needs, and another of the header's names.
-// One with a number is data, unless that first name stands in its own place.
+// isHeader reports whether a record has two of the header's names. A letter or two are likelier a value, unless the mapping needs one of them.
+// A record with a number is data, unless such a needed name stands in its own place.
 func (h *readingsHeader) isHeader(fields [][]byte) bool {
 	anywhere, inPlace := false, false
 	for i, name := range h.names {
@@ -248,12 +249,12 @@ func (h *readingsHeader) isHeader(fields [][]byte) bool {
 			anywhere, inPlace = anywhere || hasName(fields, name), inPlace || i < len(fields) && sameName(fields[i], name)
 		}
 	}
-	if !anywhere || !inPlace && slices.ContainsFunc(fields, func(f []byte) bool { return shapeOf(f) == number && !hasName(h.names, f) }) {
+	if !inPlace && slices.ContainsFunc(fields, func(f []byte) bool { return shapeOf(f) == number && !hasName(h.names, f) }) {
 		return false
 	}
 	named := 0
 	for _, name := range h.names {
-		if len(name) > 0 && hasName(fields, name) {
+		if (len(name) > 2 || anywhere && len(name) > 0) && hasName(fields, name) {
 			named++
 		}
 	}

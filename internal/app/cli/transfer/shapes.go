@@ -164,34 +164,31 @@ func (c *columns) isHeader(fields [][]byte) bool {
 	return true
 }
 
-// isTotals reports whether a line is a label and numbers, with two of three signs: the label is a word such as Total;
-// it stands where there were always digits; the numbers are their columns' sums. After such a word, one sum or mean is enough.
+// isTotals reports whether a line is a label and numbers. The label is a word such as Total, or else
+// it stands where there were always digits, and the numbers are their columns' sums.
 func (c *columns) isTotals(fields [][]byte) bool {
 	at := slices.IndexFunc(fields, func(f []byte) bool { return len(f) > 0 })
-	if c.lines == 0 || shapeOf(fields[at]) == number {
-		return false
-	}
 	label := bytes.TrimSpace(fields[at])
-	named, unlike := len(label) > 0 && !isDigit(label[len(label)-1]) && totalLabel.Match(label), shapeOf(label) > c.each[at].shape
-	if !named && !unlike {
+	if len(label) > 0 && !isDigit(label[len(label)-1]) && totalLabel.Match(label) {
+		return slices.ContainsFunc(fields, func(f []byte) bool { return shapeOf(f) == number })
+	}
+	if c.lines < 2 || shapeOf(label) <= max(number, c.each[at].shape) {
 		return false
 	}
-	numbers, sums, means := 0, 0, 0
+	sums := 0
 	for i, f := range fields {
 		n, decimals, ok := numberIn(f)
-		col := c.each[i]
-		if !ok || col.count == 0 {
+		if !ok || c.each[i].count == 0 {
 			continue
 		}
-		rounding := math.Pow10(-decimals) / 2
-		if numbers++; n != 0 && math.Abs(n-col.sum) <= rounding {
-			sums++
-		} else if math.Abs(n-col.sum/col.count) <= rounding {
-			means++
+		if sums++; n == 0 || math.Abs(n-c.each[i].sum) > math.Pow10(-decimals)/2 {
+			return false
 		}
 	}
-	if named {
-		return numbers > 0 && unlike || sums+means > 0
-	}
-	return c.lines > 1 && numbers > 0 && sums == numbers
+	return sums > 0
+}
+
+// beginsAnotherFile reports whether the record in hand, which follows a byte order mark, has only names.
+func (e *entries) beginsAnotherFile() bool {
+	return e.mayBeHeader() && !slices.ContainsFunc(e.fields, func(f []byte) bool { return shapeOf(f) == number })
 }
