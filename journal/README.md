@@ -782,3 +782,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2398](2398-b398-binary-parquet-keys.md) B398: Binary Parquet keys that looked like text lost their spaces
 - [2399](2399-b399-a-bridges-column-case.md) B399: A bridge made a column `Speed` beside an import's `speed`
 - [2400](2400-b400-unchecked-cells-were-counted.md) B400: An import counted cells that it had not compared
+- [2385](2385-b385-a-relay-could-damage-cells.md) B385: cells that a relay had damaged were stored (K2)

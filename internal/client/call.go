@@ -116,6 +116,8 @@ func (c *call) abandon(p *part, reason error) {
 type request struct {
 	message wire.WriteRequest
 	shares  wire.Shares
+	sums    []uint64
+	summer  wire.Summer
 	entries int
 	cells   block.Block
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -126,9 +127,13 @@ func (c *call) runRelayed() {
 	client, relay := c.queue.client, c.queue.to.server
 	r := requests.Get().(*request)
 	r.encode(c.parts)
-	r.shares = r.shares[:0]
+	r.shares, r.sums = r.shares[:0], r.sums[:0]
 	for _, p := range c.parts {
 		r.shares = append(r.shares, wire.Share{ShareValidity: p.via.validity, Entries: len(p.entries)})
+		for _, e := range p.entries {
+			r.summer.Add(block.Span{Block: p.write.cells, From: e.from, To: e.to})
+		}
+		r.sums = append(r.sums, r.summer.Sum(r.message.Table, p.via.validity.Name))
 	}
 	owner, timeout := c.parts[0].server, crowdTimeout
 	if slices.ContainsFunc(c.parts, func(p *part) bool { return !p.keepsToRelays() || !hasTime(p.write.ctx, askRoundTime) }) {
@@ -137,7 +142,7 @@ func (c *call) runRelayed() {
 	c.mu.Unlock()
 
 	client.directory.KeepUp(relay.Addr)
-	request := wire.SharedWrite{Table: r.message.Table, Cells: r.message.Cells, Entries: r.message.Entries, Shares: r.shares}
+	request := wire.SharedWrite{Table: r.message.Table, Cells: r.message.Cells, Entries: r.message.Entries, Shares: r.shares, Sums: r.sums}
 	outcomes, byDeputy, err := c.callRelay(&request, timeout)
 	busy := errs.Is(err, errs.Busy) // Such as for the token's limit, which holds at the deputy too.
 	failed := !busy && (err != nil || len(*outcomes) != len(r.shares))

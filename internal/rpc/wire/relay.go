@@ -52,6 +52,16 @@ type SharedWrite struct {
 	Entries []int     `cbor:"3,keyasint,omitempty"` // None is negative.
 	Shares  Shares    `cbor:"4,keyasint"`
 	Carries bool      `cbor:"5,keyasint,omitempty"` // A relay offers to carry the owner's log record.
+	// Sums has a Summer's checksum for each share. One that is zero or absent is not checked.
+	Sums []uint64 `cbor:"6,keyasint,omitempty"`
+}
+
+// Sum returns the checksum of a share, or zero.
+func (w *SharedWrite) Sum(share int) uint64 {
+	if share < len(w.Sums) {
+		return w.Sums[share]
+	}
+	return 0
 }
 
 // Share is some adjacent entries of one writer for one owner, which the BootID of its terms names. They are all applied, or none.

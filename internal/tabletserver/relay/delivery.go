@@ -58,6 +58,7 @@ type delivery struct {
 	cells   *block.Block // Nil once it has been sent.
 	entries []int        // Empty while each has one cell.
 	shares  wire.Shares
+	sums    []uint64
 	receipt Receipt // Set before the beat is over.
 }
 
@@ -66,7 +67,7 @@ func newDelivery(to *member, table ids.Table) *delivery {
 }
 
 // add adds a share, whose entries have some sizes or else one cell each. It reports false if there is no room.
-func (d *delivery) add(share wire.Share, cells block.Span, sizes []int) bool {
+func (d *delivery) add(share wire.Share, checksum uint64, cells block.Span, sizes []int) bool {
 	// A share adds no more than the write that it came in.
 	if len(d.shares) == wire.MaxShares || d.cells.Size()+cells.Block.Size() > wire.MaxSharedBytes || d.cells.Len()+cells.To-cells.From > cell.MaxMutations {
 		return false
@@ -81,7 +82,7 @@ func (d *delivery) add(share wire.Share, cells block.Span, sizes []int) bool {
 		}
 	}
 	d.cells.AddSpan(cells)
-	d.shares = append(d.shares, share)
+	d.shares, d.sums = append(d.shares, share), append(d.sums, checksum)
 	return true
 }
 
@@ -99,7 +100,7 @@ func (d *delivery) outcome(share int) wire.ShareOutcome {
 
 // deliver makes the one attempt at a delivery.
 func (r *Relay) deliver(ctx context.Context, d *delivery, c *carrier) {
-	request := wire.SharedWrite{Table: d.table, Cells: d.cells.Encode(nil, block.Fast), Entries: d.entries, Shares: d.shares, Carries: r.Carries()}
+	request := wire.SharedWrite{Table: d.table, Cells: d.cells.Encode(nil, block.Fast), Entries: d.entries, Shares: d.shares, Sums: d.sums, Carries: r.Carries()}
 	d.cells.Reset()
 	blocks.Put(d.cells)
 	d.cells = nil

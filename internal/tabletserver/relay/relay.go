@@ -191,7 +191,7 @@ func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) ([]seat, *b
 			own, sizes = sizes[:share.Entries], sizes[share.Entries:]
 			span.To = span.From + sum(own)
 		}
-		if d := r.deliveryTo(b, share.BootID, request.Table); d != nil && d.add(share, span, own) {
+		if d := r.deliveryTo(b, share.BootID, request.Table); d != nil && d.add(share, request.Sum(i), span, own) {
 			seats[i] = seat{d, len(d.shares) - 1}
 		}
 	}

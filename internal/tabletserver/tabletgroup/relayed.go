@@ -7,6 +7,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -18,6 +19,7 @@ type share struct {
 	validity *late.ShareValidity
 	entries  []entry
 	rows     []late.Row
+	checksum uint64
 }
 
 func (s *share) refused() bool { return s.entries[0].leftOut }
@@ -63,11 +65,14 @@ func (tg *Group) WriteShares(
 	if err := w.load(&wire.WriteRequest{Table: delivery.Table, Cells: delivery.Cells, Entries: delivery.Entries, Urgent: true}); err != nil {
 		return nil, logged, err
 	}
-	shares, err := w.divide(delivery.Shares)
+	shares, err := w.divide(delivery)
 	if err != nil {
 		return nil, logged, err
 	}
 	refuseIf(shares, func(s *share) bool { return s.validity.Name.Until > latest })
+	if refuseIf(shares, w.damaged) {
+		tg.Logger.Error("a relay has damaged cells, which their writers will send again: check the memory of the servers in this one's group")
+	}
 	w.time, w.closed = tg.writeTime(), tg.closedIn(w.table)
 	w.record.flight = tg.beginFlight(w.table, w.rowKeys, func(yield func(*late.Validity) bool) {
 		var validity late.Validity
@@ -100,14 +105,23 @@ func (tg *Group) WriteShares(
 	return refused, wire.LogMark{Writer: tg.Owner.Incarnation, Position: pos}, nil
 }
 
-func (w *write) divide(sent wire.Shares) ([]share, error) {
+// damaged reports whether a share is not as its writer sent it.
+func (w *write) damaged(s *share) bool {
+	for _, e := range s.entries {
+		w.summer.Add(block.Span{Block: &w.cells, From: e.from, To: e.to})
+	}
+	return w.summer.Sum(w.table, s.validity.Name) != s.checksum && s.checksum != 0
+}
+
+func (w *write) divide(delivery *wire.SharedWrite) ([]share, error) {
+	sent := delivery.Shares
 	shares, at := make([]share, len(sent)), 0
 	for i := range sent {
 		from := at
 		if at += sent[i].Entries; at > len(w.entries) {
 			break
 		}
-		shares[i] = share{&sent[i].ShareValidity, w.entries[from:at], w.rows[from:at]}
+		shares[i] = share{&sent[i].ShareValidity, w.entries[from:at], w.rows[from:at], delivery.Sum(i)}
 	}
 	if at != len(w.entries) {
 		return nil, errs.New(errs.Invalid, "malformed delivery: its shares and its entries do not match")

@@ -33,6 +33,7 @@ type write struct {
 	pushedBack map[*tabletState]error
 	time       writeTime
 	closed     closed
+	summer     wire.Summer
 
 	record  record          // The other entries that are accepted.
 	some    block.Block     // Their cells, unless those are all.
