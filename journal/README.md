@@ -783,3 +783,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2399](2399-b399-a-bridges-column-case.md) B399: A bridge made a column `Speed` beside an import's `speed`
 - [2400](2400-b400-unchecked-cells-were-counted.md) B400: An import counted cells that it had not compared
 - [2385](2385-b385-a-relay-could-damage-cells.md) B385: cells that a relay had damaged were stored (K2)
+- [2299](2299-b299-a-scan-failed-at-dead-rows.md) B299: a scan could not pass a long stretch of deleted rows

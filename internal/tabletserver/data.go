@@ -237,7 +237,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	}
 	defer snapshot.Close()
 	logged := wire.LogMark{Writer: tg.Owner.Incarnation, Position: tg.Log.Durable()}
-	options := tablet.ScanOptions{Reverse: request.Reverse, Once: request.Once, Wanted: request.Filter.Bounds()}
+	options := tablet.ScanOptions{Reverse: request.Reverse, Once: request.Once, Wanted: request.Filter.Bounds(), Patience: scanreply.Patience()}
 	cells := snapshot.Scan(s.files.WithBucketLimit(ctx), request.Ranges, options)
 	defer cells.Close()
 	var metered *meteredCursor

@@ -46,9 +46,10 @@ type reduction struct {
 	last     *reduce.FirstRows
 	bucketer *reduce.Bucketer
 
-	late    [][]byte // For the next ranges of LastRows, from LateBufferedRows of the open snapshot.
-	began   time.Time
-	allowed time.Duration // Zero until the first cells have come.
+	late     [][]byte // For the next ranges of LastRows, from LateBufferedRows of the open snapshot.
+	began    time.Time
+	patience block.Patience // Of the current fold.
+	allowed  time.Duration  // Zero until the first cells have come.
 
 	snapshot *tabletgroup.Snapshot   // The one that is being read, or nil.
 	ahead    []*tabletgroup.Snapshot // Open too, for the ranges that come next.
@@ -251,7 +252,9 @@ func (r *reduction) lastRow(ctx context.Context, rows, here, part keys.Range) (w
 
 // fold reduces rows of the open snapshot. It returns the keys beyond those that it reached, or nil if there are none.
 func (r *reduction) fold(ctx context.Context, rows keys.Range) (rest *keys.Range, err error) {
-	cells := r.snapshot.Scan(ctx, keys.Set{rows}, r.options)
+	options := r.options
+	r.patience, options.Patience = block.Patience{Limit: maxReduceTime / 2}, &r.patience
+	cells := r.snapshot.Scan(ctx, keys.Set{rows}, options)
 	defer cells.Close()
 	if r.filter != nil {
 		r.filter.Cursor, cells = cells, r.filter

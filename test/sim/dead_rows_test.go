@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/terntables/tern"
@@ -31,13 +30,13 @@ func TestBugAScanCannotPassALongStretchOfDeletedRows(t *testing.T) {
 		defer st.always(world.Tardy, step(st.owner.Host, string(storerpc.Read), nil))()
 		rows := 0
 		for _, err := range table.Scan(st.ctx, tern.All()) {
-			if rows == 0 && strings.Contains(fmt.Sprint(err), "no answer") {
-				testkit.KnownBug(t, 299)("the scan gave up before its first row: %v", err)
-				return
-			}
 			st.must(err)
 			rows++
 		}
 		testkit.Equal(st.t, "the rows", rows, live)
+
+		count, err := table.Count(st.ctx, tern.All())
+		st.must(err)
+		testkit.Equal(st.t, "the count", count, live)
 	})
 }

@@ -58,6 +58,8 @@ type Options struct {
 	Dead *int
 	// Account, if not nil, is charged for the copies that the merge and its reader make of large cells.
 	Account *charge.Account
+	// Patience, if not nil, has the merge yield marks. Only the oldest layer may yield any.
+	Patience *block.Patience
 }
 
 // Limits are as in cell.Bounds. No column has more than Versions, but a row may have more than RowCells.
@@ -67,7 +69,7 @@ type Limits struct{ Versions, RowCells int }
 func New(ctx context.Context, layers []Layer, o Options) block.Cursor {
 	m := mergers.Get().(*merger)
 	m.ctx, m.reverse, m.keepDeletes = ctx, o.Reverse, o.KeepDeletes
-	m.memory.Account = o.Account
+	m.memory.Account, m.patience = o.Account, o.Patience
 	m.garbageFilter.Reset(o.Rules)
 	m.safeFrom, m.ranked = o.safeFrom()
 	m.garbageFilter.limits, m.ranked, m.dead, m.turn = o.Limits, m.ranked || o.Limits.Versions > 0, 0, nil
@@ -92,6 +94,7 @@ func (c *cursor) Next() (span block.Span, err error) {
 		if span, c.err = c.m.next(); c.dead != nil {
 			*c.dead = c.m.dead
 		}
+		c.m.patience.Yielded()
 	}
 	return span, c.err
 }
@@ -110,6 +113,7 @@ type merger struct {
 	reverse, keepDeletes bool
 	safeFrom             int64 // See Rules.safeFrom.
 	ranked               bool
+	patience             *block.Patience
 
 	// A source that has not ended is in ready or in dry.
 	sources []source
@@ -163,6 +167,10 @@ func (m *merger) next() (block.Span, error) {
 		if err := m.refill(); err != nil {
 			return block.Span{}, err
 		}
+		if row := m.nextRow(); m.out.Len() == 0 && m.patience.Over(row) {
+			m.out.Add(&cell.Cell{Row: row, Kind: cell.DeleteRow})
+			return block.Span{Block: &m.out, To: 1, Mark: true}, nil
+		}
 		clean, err := m.siftDoubtful()
 		if err == nil && m.garbageFilter.useless >= minSkipCells {
 			err = m.skip()
@@ -188,6 +196,8 @@ func (m *merger) next() (block.Span, error) {
 	}
 	return block.Span{Block: &m.out, To: m.out.Len()}, nil
 }
+
+func (m *merger) nextRow() []byte { return m.ready[len(m.ready)-1].row }
 
 // siftDoubtful returns the end of some cells of the next source that are known to be live.
 // If there are none, it puts some through the garbage filter, and returns 0.
@@ -217,6 +227,7 @@ func (m *merger) refill() error {
 	if err := m.ctx.Err(); err != nil && len(m.dry) > 0 {
 		return err
 	}
+	fetched, passedMark := len(m.dry) > 0, slices.ContainsFunc(m.dry, func(s *source) bool { return s.span.Mark })
 	advance(m.dry)
 	for _, s := range m.dry {
 		if s.err == io.EOF { // A wrapped EOF is a failure, not the end.
@@ -231,8 +242,13 @@ func (m *merger) refill() error {
 		s.summary = s.span.Block.Summary()
 		m.place(s)
 	}
-	if m.dry = m.dry[:0]; len(m.ready) == 0 {
+	switch m.dry = m.dry[:0]; {
+	case len(m.ready) == 0:
 		return io.EOF
+	case passedMark:
+		m.patience.End(m.nextRow())
+	case fetched:
+		m.patience.Fetched(m.nextRow())
 	}
 	return nil
 }

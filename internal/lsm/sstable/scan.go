@@ -46,6 +46,8 @@ type ScanOptions struct {
 	// Turn, unless it is nil, has a capacity of one and is shared by the scans of a merge. Each holds it, by sending, to open a huge
 	// block, and then parks that. So the merge holds only the huge value that it is copying, at the price of reading it twice.
 	Turn chan struct{}
+	// Patience is for the merge that the scan is part of.
+	Patience *block.Patience
 }
 
 // ReadStats counts what scans have needed, from the cache or from the source.

@@ -442,6 +442,8 @@ func (h *history) compare(v *View, m model, set keys.Set, reverse bool) {
 	h.each(v.Scan(h.Context(), set, ScanOptions{Reverse: reverse, Wanted: &b}), func(c *cell.Cell) { got = append(got, c.Clone()) })
 	h.agree(slices.DeleteFunc(got, outside), slices.DeleteFunc(slices.Clone(want), outside), b, reverse)
 
+	h.agree(h.scanByMarks(v, set, reverse), want, "resumed at each mark", reverse)
+
 	h.reads++
 	reads := *h
 	reads.Rand = rand.New(rand.NewPCG(h.reads, 2))

@@ -154,6 +154,24 @@ func (r *rig) scan(v *View, set keys.Set, reverse bool) (cells []cell.Cell) {
 	return cells
 }
 
+// scanByMarks is scan with no patience. At each mark it begins a new scan of the rest, as a client does.
+func (r *rig) scanByMarks(v *View, set keys.Set, reverse bool) (cells []cell.Cell) {
+	cursor := v.Scan(r.Context(), set, ScanOptions{Reverse: reverse, Patience: new(block.Patience)})
+	defer cursor.Close()
+	for s, err := range block.Spans(cursor) {
+		if r.check(err); !s.Mark {
+			cells = appendClones(cells, s)
+			continue
+		}
+		rest := keys.Range{Start: s.Block.Row(s.From)}
+		if reverse {
+			rest = keys.Range{End: keys.After(rest.Start)}
+		}
+		return append(cells, r.scanByMarks(v, set.Intersect(rest), reverse)...)
+	}
+	return cells
+}
+
 func put(row, family, qualifier string, ts int64, value string) cell.Cell {
 	return cell.Cell{
 		Row: []byte(row), Family: []byte(family), Qualifier: []byte(qualifier),

@@ -164,7 +164,7 @@ func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon cl
 		layers[i].Cursor = &countingCursor{Cursor: layers[i].Cursor, cells: &v.memtableCells}
 	}
 	return mergeiter.New(ctx, layers,
-		mergeiter.Options{Rules: c.rules(c.RuleVersion, horizon), Reverse: o.Reverse, Limits: limits, Dead: dead, Account: o.Account})
+		mergeiter.Options{Rules: c.rules(c.RuleVersion, horizon), Reverse: o.Reverse, Limits: limits, Dead: dead, Account: o.Account, Patience: o.Patience})
 }
 
 // affecting returns the slices that may have wanted puts, or deletes that may hide some.
@@ -214,7 +214,8 @@ func (v *View) layers(ctx context.Context, list []Slice, ruleVersion int, r keys
 	layers := make([]mergeiter.Layer, 0, len(list)+len(v.buffers))
 	if earlier > 0 {
 		inner := v.layers(ctx, list[:earlier], ruleVersion-1, r, o)
-		judged := mergeiter.New(ctx, inner, mergeiter.Options{Rules: v.edition.rules(ruleVersion-1, v.horizon), Reverse: o.Reverse, Account: o.Account})
+		judged := mergeiter.New(ctx, inner,
+			mergeiter.Options{Rules: v.edition.rules(ruleVersion-1, v.horizon), Reverse: o.Reverse, Account: o.Account, Patience: o.Patience.Fresh()})
 		layers = append(layers, mergeiter.Layer{Cursor: judged, Versions: true})
 	}
 	drops := dropsWithin(v.edition.Drops, r)

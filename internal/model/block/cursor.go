@@ -15,6 +15,9 @@ type Span struct {
 	From, To int
 	// Private says that the block's other cells may be dead, so a client must not be sent any that is in no span.
 	Private bool
+	// Mark says only that the scan has reached a row, of which it has yielded nothing. The span's one cell is a
+	// cell.DeleteRow of that, which hides nothing. Only a cursor that was given a Patience yields marks.
+	Mark bool
 }
 
 // RowStart returns the first cell in s of the row that has cell i.

@@ -53,6 +53,9 @@ func (f *Folder) Fold(cells block.Cursor) (next []byte, err error) {
 }
 
 func (f *Folder) take(s block.Span) (next []byte, err error) {
+	if s.Mark {
+		return bytes.Clone(s.Block.Row(s.From)), f.endRow()
+	}
 	first, byRow := f.Reducer.(*FirstRows)
 	enough := f.Enough()
 	if !byRow && !enough {

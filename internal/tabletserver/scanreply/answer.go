@@ -25,6 +25,9 @@ const (
 // ScratchBytes is enough scratch for the blocks of a usual chunk.
 const ScratchBytes = 128 << 10
 
+// Patience returns one for the cursor of an answer.
+func Patience() *block.Patience { return &block.Patience{Limit: enoughTime} }
+
 // Bounded is a cursor that can end an answer early.
 type Bounded interface{ Enough() bool }
 
@@ -79,6 +82,9 @@ type answer struct {
 // take answers with as much of a span as is wanted. If that is not all, the
 // answer is complete, and take returns the key of the first row left out.
 func (a *answer) take(s block.Span) (next []byte, err error) {
+	if s.Mark {
+		return s.Block.Row(s.From), nil
+	}
 	for {
 		// A reverse scan has a span for each row, and only a new block or a filter can take long.
 		if identity := s.Block.Identity(); identity != a.timed || a.program != nil {

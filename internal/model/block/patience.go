@@ -1,0 +1,56 @@
+package block
+
+import (
+	"bytes"
+	"time"
+)
+
+// Patience tells a cursor that yields nothing, since it passes dead cells, when to say where it is: see Span.Mark.
+// The cursors of one scan may use it in turn. A nil Patience never ends.
+type Patience struct {
+	Limit time.Duration
+
+	fetches int       // Since something was yielded.
+	since   time.Time // Of the second of those.
+	overAt  []byte    // The row at which the limit had passed.
+}
+
+// Fresh returns another with the same limit.
+func (p *Patience) Fresh() *Patience {
+	if p == nil {
+		return nil
+	}
+	return &Patience{Limit: p.Limit}
+}
+
+// Yielded starts again.
+func (p *Patience) Yielded() {
+	if p != nil {
+		p.fetches, p.overAt = 0, nil
+	}
+}
+
+// Fetched notes that the cursor has had to get more cells, and is at a row.
+func (p *Patience) Fetched(row []byte) {
+	if p == nil {
+		return
+	}
+	if p.fetches++; p.fetches == 2 { // So a scan of live cells never reads the clock.
+		p.since = time.Now()
+	} else if p.fetches > 2 && time.Since(p.since) >= p.Limit {
+		p.End(row)
+	}
+}
+
+// End makes the limit pass, with the cursor at a row.
+func (p *Patience) End(row []byte) {
+	if p != nil && p.overAt == nil {
+		p.overAt = append([]byte{}, row...)
+	}
+}
+
+// Over reports whether the cursor should yield a mark for its row. That is so once it has left the one at
+// which the limit passed, so that no cell of the row has been yielded, and a scan that resumes there has got on.
+func (p *Patience) Over(row []byte) bool {
+	return p != nil && p.overAt != nil && !bytes.Equal(row, p.overAt)
+}
