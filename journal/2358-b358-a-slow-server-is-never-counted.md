@@ -10,12 +10,14 @@ An independent test of the core delayed all that one server sends by 0.6 s. In 2
 
 ## Fix
 
-None yet. The probe's time could grow with each failure.
+Callers still wait a second for a probe, but the probe goes on for five. An answer that comes too late for them speaks for the node during the next 5 s, so the retry is not broken off.
+
+Letting the wait grow with each failure was considered. It would have kept readers at a frozen server after its tablets had moved.
 
 ## Test
 
-`sim.TestBugACountAtAServerWithASlowLinkNeverEnds` is the expected failure.
+`sim.TestBugACountAtAServerWithASlowLinkNeverEnds`.
 
 ## Cost
 
-None.
+A read at a server that freezes just after a pause is broken off after 5 s, and not 2.

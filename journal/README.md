@@ -784,3 +784,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2400](2400-b400-unchecked-cells-were-counted.md) B400: An import counted cells that it had not compared
 - [2385](2385-b385-a-relay-could-damage-cells.md) B385: cells that a relay had damaged were stored (K2)
 - [2299](2299-b299-a-scan-failed-at-dead-rows.md) B299: a scan could not pass a long stretch of deleted rows
+- [2277](2277-b277-a-server-that-missed-the-bucket.md) B277: a server that could not reach the bucket kept its tablets
+- [2278](2278-b278-probes-were-too-small.md) B278: a server that lost its large packets kept its tablets
+- [2300](2300-b300-fenced-in-turn.md) B300: servers that were cut off together were fenced in turn
+- [2386](2386-b386-rows-that-a-fenced-server-did-not-know.md) B386: a server that had been cut off found other rows in the catalog (K25)

@@ -30,6 +30,7 @@ type Client struct {
 	maps            sync.Map           // From name to *locate.Map, of tables found to exist.
 	naming          singleflight.Group // By table name.
 	probing         singleflight.Group // By address.
+	distant         sync.Map           // The addresses that have just answered a probe late.
 	queues          sync.Map           // From destination to *queue, while that is in use.
 	senders         sync.Map           // From address to *late.Sender.
 	relays          relays

@@ -84,15 +84,33 @@ func watched[Request, Reply any](
 // answers reports whether a node is alive. All who wait for it share one probe.
 // If another process has taken its address, the calls to the former one are broken off.
 func (c *Client) answers(addr string) bool {
-	_, err, _ := c.probing.Do(addr, func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
-		defer cancel()
-		return wire.Describe.Call(ctx, c.pool, addr, &wire.TableName{}) // Refused at once, and in few bytes.
+	alive, _, _ := c.probing.Do(addr, func() (any, error) {
+		answered := make(chan bool, 1)
+		go func() { answered <- c.probe(addr) }()
+		select {
+		case alive := <-answered:
+			return alive, nil
+		case <-time.After(probeTimeout):
+			_, distant := c.distant.Load(addr)
+			return distant, nil
+		}
 	})
-	c.pool.CutStale(addr)
-	alive := err == nil || errs.KindOf(err).Refused() && !errs.Is(err, errs.Unreachable)
-	if !alive {
+	if c.pool.CutStale(addr); alive != true {
 		c.pool.Recheck(addr) // The idle connections may all lead to a machine that has gone.
+	}
+	return alive == true
+}
+
+// probe outlasts those who wait for it. An answer that is too late for them speaks for the node when they try again.
+func (c *Client) probe(addr string) (alive bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), firstSilence)
+	defer cancel()
+	began := time.Now()
+	_, err := wire.Describe.Call(ctx, c.pool, addr, &wire.TableName{}) // Refused at once, and in few bytes.
+	alive = err == nil || errs.KindOf(err).Refused() && !errs.Is(err, errs.Unreachable)
+	if alive && time.Since(began) > probeTimeout {
+		c.distant.Store(addr, began)
+		time.AfterFunc(firstSilence, func() { c.distant.CompareAndDelete(addr, began) })
 	}
 	return alive
 }

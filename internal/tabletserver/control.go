@@ -26,6 +26,7 @@ import (
 
 func (s *server) handleControl(calls *rpc.Server) {
 	control.HandleReach(calls, s.Pool)
+	control.TryBucket.Handle(calls, s.tryBucket)
 	control.HandleRelay(calls, s.Pool)
 	wire.ReadClock.Handle(calls, s.readClock)
 	handle(s, calls, control.Poll, s.report)
@@ -152,8 +153,9 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 		Notes:   slices.Concat(data.Notes(), in.groups[ids.CatalogGroup].Notes()),
 		Cold:    data.SomeCold(),
 
-		Releases: in.releases.Load(),
-		Quotas:   s.quotas.Usage(data.Holding),
+		Releases:     in.releases.Load(),
+		MissedBucket: s.missedBucket(),
+		Quotas:       s.quotas.Usage(data.Holding),
 	}
 	if missed := s.missedStores.Load(); missed != nil {
 		report.MissedStores = *missed

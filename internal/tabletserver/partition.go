@@ -9,9 +9,10 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/rpc"
 )
 
-// This is a server's part in finding out that it is cut off. The verdict is the leader's: see package master/cutoff.
+// This is a server's part in finding out that it is cut off. The verdict is the leader's: see package master/partition.
 
 const (
 	// unusedAfter is how long an incarnation waits for its first poll before it tells etcd that nobody need wait for it.
@@ -67,4 +68,15 @@ func (s *server) watchVolumes(ctx context.Context) {
 		}
 		s.missedStores.Store(&missed)
 	}
+}
+
+// missedBucket is for the server's report.
+func (s *server) missedBucket() (faults control.BucketFaults) {
+	faults.Reads, faults.Writes = s.files.BucketFailing()
+	return faults
+}
+
+func (s *server) tryBucket(ctx context.Context, _ *rpc.None) (*control.BucketFaults, error) {
+	reads, writes := s.files.ProbeBucket(ctx)
+	return &control.BucketFaults{Reads: reads, Writes: writes}, nil
 }

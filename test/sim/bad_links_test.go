@@ -3,11 +3,14 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/test/sim/world"
 )
 
 // countsNotes reports whether a count is answered within a limit. It must then be right.
@@ -24,20 +27,26 @@ func (st *stage) countsNotes(limit time.Duration, want int64) bool {
 }
 
 func TestBugAServerThatLosesLargePacketsKeepsItsTablets(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
-		value := noise(4000)
-		st.put("a", value)
-		mend := st.owner.LoseLargePackets()
-		_, err := get(st.within(serviceLimit), st.admin, "a")
-		if errors.Is(err, context.DeadlineExceeded) && st.rows(notes)[0].Owner.Name == st.owner.Name {
-			testkit.KnownBug(t, 278)("%v still has the tablet, and the read got: %v", st.owner, err)
-		} else {
-			st.must(err)
-		}
-		mend()
-		st.owner.ResetConnections()
-		st.expect("a", value)
-	})
+	for name, victim := range map[string]func(*stage) *node{
+		"owner":   func(st *stage) *node { return st.owner },
+		"catalog": func(st *stage) *node { return st.cataloger },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				value, narrow := noise(4000), victim(st)
+				st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("a"), narrow.Name))
+				st.put("a", value)
+				before := st.incarnations()
+				mend := narrow.LoseLargePackets()
+				st.expect("a", value)
+				time.Sleep(time.Minute)
+				st.expect("a", value)
+				testkit.Equal(st.t, "the fenced servers", fmt.Sprint(st.fenced(before)), fmt.Sprint([]*node{narrow}))
+				mend()
+				narrow.ResetConnections()
+			})
+		})
+	}
 }
 
 // Fencing a server takes about 25 s.
@@ -51,7 +60,7 @@ func TestBugServersThatAreCutOffTogetherAreFencedInTurn(t *testing.T) {
 			defer st.sever(hostsOf(n), append(st.allBut(n), st.clients...))()
 		}
 		if !st.countsNotes(38*time.Second, 1) {
-			testkit.KnownBug(t, 300)("38 s after %v and %v were cut off, these are fenced: %v", st.cataloger, st.owner, st.fenced(before))
+			st.t.Errorf("38 s after %v and %v were cut off, these are fenced: %v", st.cataloger, st.owner, st.fenced(before))
 		}
 		st.expect("a", "acknowledged")
 	})
@@ -103,7 +112,33 @@ func TestBugACountAtAServerWithASlowLinkNeverEnds(t *testing.T) {
 		st.clients[len(st.clients)-1].ResetConnections() // A call on an idle connection would be in time.
 		defer st.owner.DelaySending(700 * time.Millisecond)()
 		if !st.countsNotes(serviceLimit, 2) {
-			testkit.KnownBug(t, 358)("two rows were not counted in %v", serviceLimit)
+			st.t.Errorf("two rows were not counted in %v", serviceLimit)
 		}
+	})
+}
+
+// A server that was cut off may hear of its fence from the catalog first.
+func TestAServerThatFindsItsRowsRecoveredGivesUpAndLosesNothing(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "old")
+		st.put("b", "acknowledged")
+		others := slices.DeleteFunc(append(st.allBut(st.owner), st.clients...), func(h *world.Host) bool { return h == st.cataloger.Host })
+		defer all(st.owner.Delude(), st.owner.LagWatches(time.Minute))()
+		var reachCatalog func()
+		cut := st.before(step(st.owner.Host, "catalog.swap", nil), func() func() {
+			reachCatalog = st.sever(hostsOf(st.owner), hostsOf(st.cataloger))
+			return st.sever(hostsOf(st.owner), others)
+		})
+		defer cut.end()
+		go func() { _ = st.admin.Flush(st.within(time.Second), notes) }() // It times out.
+		st.await(cut)
+		st.awaitWorkers()
+		st.expect("a", "old")
+		st.put("a", "new")
+		reachCatalog()
+		time.Sleep(10 * time.Second)
+		testkit.Equal(st.t, "the servers that gave up", st.diary.count("are not those that this server committed"), 1)
+		st.expect("a", "new")
+		st.expect("b", "acknowledged")
 	})
 }

@@ -110,8 +110,9 @@ type Report struct {
 	Releases uint64 `cbor:",omitempty"`
 	// MissedStores has the addresses of running storage nodes that the server needs, and of which none answers: those of a
 	// volume that it has had to read, or those without which it cannot change a tablet of the catalog.
-	MissedStores []string    `cbor:",omitempty"`
-	Quotas       quota.Usage `cbor:",omitempty"`
+	MissedStores []string     `cbor:",omitempty"`
+	MissedBucket BucketFaults `cbor:",omitzero"`
+	Quotas       quota.Usage  `cbor:",omitempty"`
 
 	Weight  balance.Weight
 	Movable []Offer         // The busiest tablets, and a few others.

@@ -2,7 +2,9 @@ package control
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
@@ -22,6 +24,12 @@ const (
 	maxReaching = 4096
 )
 
+// TryBucket has a server read and write the cluster's bucket, and say which has failed.
+const TryBucket = rpc.Method[rpc.None, BucketFaults]("control.try-bucket")
+
+// BucketFaults are the kinds of request to a bucket that fail.
+type BucketFaults struct{ Reads, Writes bool }
+
 // CallReach tries again for as long as there is no answer and ctx lasts. One connection
 // that breaks, or has broken while it was idle, shows nobody to be cut off.
 func CallReach(ctx context.Context, pool *rpc.Pool, addr string, others []string) (silent *[]bool, err error) {
@@ -29,20 +37,47 @@ func CallReach(ctx context.Context, pool *rpc.Pool, addr string, others []string
 	return silent, err
 }
 
-// Silent calls some nodes, and says of each whether it stayed silent for ReachTimeout.
+// echo is answered with its request.
+const echo = rpc.Method[[]byte, []byte]("control.echo")
+
+// padding is larger than a jumbo frame. A link that loses only large packets, as between mismatched MTUs, carries no real work.
+var padding = make([]byte, 9500)
+
+// FullProbeRounds is how many rounds of probes share one with padding, while all are answered. So a sound cluster sends little.
+const FullProbeRounds = 5
+
+// Silent calls some nodes, and says of each whether it failed to answer a large message within ReachTimeout.
 func Silent(ctx context.Context, pool *rpc.Pool, addrs []string) []bool {
+	return silent(ctx, pool, addrs, padding)
+}
+
+// SilentToSmall is Silent with a message of a few bytes.
+func SilentToSmall(ctx context.Context, pool *rpc.Pool, addrs []string) []bool {
+	return silent(ctx, pool, addrs, nil)
+}
+
+func silent(ctx context.Context, pool *rpc.Pool, addrs []string, message []byte) []bool {
 	ctx, cancel := context.WithTimeout(ctx, ReachTimeout)
 	defer cancel()
 	return parallel.Map(maxReaching, addrs, func(addr string) bool {
-		_, err := CallReach(ctx, pool, addr, nil)
-		return errs.Silent(err)
+		return errs.Silent(backoff.While(ctx, errs.Silent, func() error { _, err := echo.Call(ctx, pool, addr, &message); return err }))
 	})
 }
 
 // HandleReach has a node answer Reach.
 func HandleReach(calls *rpc.Server, pool *rpc.Pool) {
+	echo.Handle(calls, func(_ context.Context, message *[]byte) (*[]byte, error) { return message, nil })
+	var sound atomic.Int64 // Calls in a row for which every node has answered.
 	Reach.Handle(calls, func(ctx context.Context, addrs *[]string) (*[]bool, error) {
-		return new(Silent(ctx, pool, *addrs)), nil
+		probe := SilentToSmall
+		if len(*addrs) > 0 && sound.Add(1)%FullProbeRounds == 1 {
+			probe = Silent
+		}
+		missed := probe(ctx, pool, *addrs)
+		if slices.Contains(missed, true) {
+			sound.Store(0)
+		}
+		return &missed, nil
 	})
 }
 

@@ -13,6 +13,7 @@ package partition
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ import (
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/servermgr"
+	"github.com/terntables/tern/internal/rpc"
 )
 
 const (
@@ -174,7 +176,8 @@ func catalogersOf(servers *servermgr.Manager) (catalogers []*servermgr.Member) {
 
 // callAround makes one round. A server's witnesses are the next that answer the leader, directly or through another.
 func callAround(servers *servermgr.Manager, members []*servermgr.Member, last round) round {
-	r := round{servers: len(members), catalogers: map[ids.Incarnation]bool{}, missed: map[probeResult]bool{}, missStores: map[ids.Incarnation]bool{}}
+	r := round{servers: len(members), catalogers: map[ids.Incarnation]bool{}, missed: map[probeResult]bool{}, lacking: map[ids.Incarnation]string{}}
+	full := last.sound%control.FullProbeRounds == 0
 	catalogers := catalogersOf(servers)
 	for _, m := range catalogers {
 		r.catalogers[m.Incarnation] = true
@@ -206,7 +209,7 @@ func callAround(servers *servermgr.Manager, members []*servermgr.Member, last ro
 	var calls sync.WaitGroup
 	for _, m := range members {
 		calls.Go(func() {
-			missed, silent := askWitness(ctx, servers, m, addrs[m])
+			missed, silent := askWitness(ctx, servers, m, addrs[m], full)
 			mu.Lock()
 			defer mu.Unlock()
 			r.missed[probeResult{theMaster, m.Incarnation}] = silent
@@ -216,48 +219,67 @@ func callAround(servers *servermgr.Manager, members []*servermgr.Member, last ro
 		})
 	}
 	for _, m := range members {
-		if !m.Answering() || len(m.Report().MissedStores) == 0 {
+		if !m.Answering() || len(m.Report().MissedStores) == 0 && m.Report().MissedBucket == (control.BucketFaults{}) {
 			continue
 		}
 		calls.Go(func() {
-			alone := missesStoresAlone(ctx, servers, m)
+			lack := lacksAlone(ctx, servers, m)
 			mu.Lock()
 			defer mu.Unlock()
-			r.missStores[m.Incarnation] = alone
+			r.lacking[m.Incarnation] = lack
 		})
 	}
-	calls.Go(func() { r.missesANode, r.missesStorage = missesStorage(servers) })
+	calls.Go(func() { r.missesANode, r.missesStorage = missesStorage(servers, full) })
 	calls.Wait()
+	if !r.missesANode && !slices.Contains(slices.Collect(maps.Values(r.missed)), true) {
+		r.sound = last.sound + 1
+	}
 	return r
 }
 
 // askWitness returns which of some addresses a member misses, or nil if it does not say, and whether the leader misses the member.
 // Those that the leader misses keep their votes, or one bad observer among the few that are left would decide.
-func askWitness(ctx context.Context, servers *servermgr.Manager, m *servermgr.Member, addrs []string) (missed []bool, silent bool) {
-	var proxyRoute sync.WaitGroup
+func askWitness(ctx context.Context, servers *servermgr.Manager, m *servermgr.Member, addrs []string, full bool) (missed []bool, silent bool) {
+	var beside sync.WaitGroup
+	if full {
+		beside.Go(func() { silent = control.Silent(ctx, servers.Pool, []string{m.Addr})[0] })
+	}
 	if via := m.Via(); via != nil {
-		proxyRoute.Go(func() {
+		beside.Go(func() {
 			if answer, err := control.CallVia(ctx, servers.Pool, via.Addr, control.Reach, m.Addr, &addrs); err == nil {
 				missed = *answer
 			}
 		})
 	}
 	answer, err := control.CallReach(ctx, servers.Pool, m.Addr, addrs)
-	if proxyRoute.Wait(); err == nil {
-		return *answer, false
+	if beside.Wait(); err == nil {
+		return *answer, silent
 	}
 	return missed, errs.Silent(err)
 }
 
-// missesStoresAlone reports whether most of some other servers reach one of the storage nodes that a member says it misses.
-func missesStoresAlone(ctx context.Context, servers *servermgr.Manager, m *servermgr.Member) bool {
-	stores := m.Report().MissedStores
+// lacksAlone says what a member has reported out of its reach, if most of some other servers reach that.
+func lacksAlone(ctx context.Context, servers *servermgr.Manager, m *servermgr.Member) string {
+	report := m.Report()
 	others := someOf(slices.DeleteFunc(servers.Willing(), func(other *servermgr.Member) bool { return other == m }))
-	reached := parallel.Map(witnesses, others, func(other *servermgr.Member) bool {
-		silent, err := control.CallReach(ctx, servers.Pool, other.Addr, stores)
+	most := func(reaches func(*servermgr.Member) bool) bool {
+		return 2*len(slices.DeleteFunc(parallel.Map(witnesses, others, reaches), func(ok bool) bool { return !ok })) > len(others)
+	}
+	reachesAStore := func(other *servermgr.Member) bool {
+		silent, err := control.CallReach(ctx, servers.Pool, other.Addr, report.MissedStores)
 		return err == nil && slices.Contains(*silent, false)
-	})
-	return 2*len(slices.DeleteFunc(reached, func(ok bool) bool { return !ok })) > len(others)
+	}
+	reachesTheBucket := func(other *servermgr.Member) bool {
+		faults, err := control.TryBucket.Call(ctx, servers.Pool, other.Addr, &rpc.None{})
+		return err == nil && (report.MissedBucket.Reads && !faults.Reads || report.MissedBucket.Writes && !faults.Writes)
+	}
+	switch {
+	case len(report.MissedStores) > 0 && most(reachesAStore):
+		return "it cannot reach storage nodes that it needs, and others can"
+	case report.MissedBucket != control.BucketFaults{} && most(reachesTheBucket) && !reachesTheBucket(m): // Its report may be from an outage that has ended.
+		return "it cannot reach the bucket, or has the wrong keys for it, and others can use it"
+	}
+	return ""
 }
 
 // someOf returns up to witnesses of the members, at random. It reorders them.

@@ -17,9 +17,10 @@ type round struct {
 	catalogers map[ids.Incarnation]bool
 	missed     map[probeResult]bool // False for those that got through.
 
-	missStores    map[ids.Incarnation]bool // True for the servers that miss storage nodes that they need, though most others do not.
-	missesANode   bool                     // The leader misses a running storage node.
-	missesStorage bool                     // The leader reaches too few nodes of a volume for a seal.
+	sound         int                        // The rounds in a row, up to this one, in which every call was answered.
+	lacking       map[ids.Incarnation]string // What a server needs and misses, though most others do not.
+	missesANode   bool                       // The leader misses a running storage node.
+	missesStorage bool                       // The leader reaches too few nodes of a volume for a seal.
 }
 
 // judge returns the servers that are cut off, and how.
@@ -35,17 +36,33 @@ func (r round) judge() map[ids.Incarnation]string {
 	}
 	maps.DeleteFunc(lost, func(id ids.Incarnation, _ string) bool { return !r.catalogers[id] })
 	if len(lost) > 0 {
-		return lost // The others can be judged once the catalog has moved.
+		return r.lostWith(lost)
 	}
 	lost = r.missingTheCatalog()
 	maps.Copy(lost, r.missedByMost(lost))
-	for id, alone := range r.missStores {
-		if alone && lost[id] == "" {
-			lost[id] = "it cannot reach storage nodes that it needs, and others can"
+	for id, lack := range r.lacking {
+		if lack != "" && lost[id] == "" {
+			lost[id] = lack
 		}
 	}
 	if 2*len(lost) > r.servers {
 		return nil
+	}
+	return lost
+}
+
+// lostWith adds to some lost owners of the catalog the servers that are cut off with them. A caller that
+// differs from most about any owner is on the wrong side of the cut, so its word does not count.
+func (r round) lostWith(catalogers map[ids.Incarnation]string) map[ids.Incarnation]string {
+	beyond := maps.Clone(catalogers)
+	for s, missed := range r.missed {
+		if r.catalogers[s.to] && s.from != theMaster && missed != (catalogers[s.to] != "") {
+			beyond[s.from] = "it is beyond the cut"
+		}
+	}
+	lost := r.missedByMost(beyond)
+	if maps.Copy(lost, catalogers); 2*len(lost) > r.servers {
+		return catalogers
 	}
 	return lost
 }

@@ -25,7 +25,8 @@ func TestWhoIsCutOff(t *testing.T) {
 		"a master that can call nobody":  {func(from, _ id) bool { return from == theMaster }, nil},
 		"nobody can call anybody":        {func(from, _ id) bool { return from != theMaster }, nil},
 		"a rack":                         {apart(4, 5, 6, 7), []id{4, 5, 6, 7}},
-		"a rack that has the catalog":    {apart(1, 2, 3, 4), []id{1}},
+		"a rack that has the catalog":    {apart(1, 2, 3, 4), []id{1, 2, 3, 4}},
+		"the catalog and one more":       {func(_, to id) bool { return to == 1 || to == 7 }, []id{1, 7}},
 		"two that miss a sound third":    {func(from, to id) bool { return to == 5 && (from == 6 || from == theMaster) }, nil},
 		"one that misses just the first": {func(from, to id) bool { return from == 9 && to == 1 }, []id{9}},
 	} {

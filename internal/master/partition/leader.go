@@ -72,9 +72,13 @@ func (n needs) unmet(silent []bool) (count int) {
 }
 
 // missesStorage reports whether the leader misses a running storage node, and whether it reaches too few of some volume's to seal a log there.
-func missesStorage(servers *servermgr.Manager) (aNode, aVolume bool) {
+func missesStorage(servers *servermgr.Manager, full bool) (aNode, aVolume bool) {
+	probe := control.SilentToSmall
+	if full {
+		probe = control.Silent
+	}
 	n := needs{volumes: runningNodes(servers.Files.View())}
-	silent := control.Silent(servers.Ctx, servers.Pool, n.addrs())
+	silent := probe(servers.Ctx, servers.Pool, n.addrs())
 	return slices.Contains(silent, true), n.unmet(silent) > 0
 }
 

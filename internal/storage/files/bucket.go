@@ -54,6 +54,24 @@ type Bucket struct{ objects *s3.Bucket }
 
 func objectName(f ids.File) string { return storefmt.Sorted(f).String() }
 
+// BucketFailing is s3.Bucket.Failing for the cluster's. Nothing fails if there is none.
+func (c *Client) BucketFailing() (reads, writes bool) {
+	b, err := c.Bucket()
+	if b == nil {
+		return err != nil, err != nil
+	}
+	return b.objects.Failing()
+}
+
+// ProbeBucket is s3.Bucket.Probe, likewise.
+func (c *Client) ProbeBucket(ctx context.Context) (reads, writes bool) {
+	b, err := c.Bucket()
+	if b == nil {
+		return err != nil, err != nil
+	}
+	return b.objects.Probe(ctx)
+}
+
 // AdoptBucket has the cluster keep its sorted files under a URL from now on. It fails
 // with a Final error if the cluster has another bucket, or this one is new and does not
 // work: a slip must not be recorded for good.

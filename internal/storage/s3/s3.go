@@ -24,6 +24,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
@@ -149,6 +150,20 @@ func (b *Bucket) tryListing(ctx context.Context, prefix string, names []string) 
 
 // Refusal returns why writes are being refused without being sent, or nil.
 func (b *Bucket) Refusal() error { return b.explain("writing to", "", b.writes.refusal()) }
+
+// Failing reports whether the last read, and the last write, have failed.
+func (b *Bucket) Failing() (reads, writes bool) {
+	return b.reads.failure.Load() != nil, b.writes.failure.Load() != nil
+}
+
+// Probe makes a small read and a small write, side by side, and reports which have failed.
+func (b *Bucket) Probe(ctx context.Context) (reads, writes bool) {
+	var reading sync.WaitGroup
+	reading.Go(func() { reads = !answered(b.reads.send(ctx, small, b.reads.probe)) })
+	writes = !answered(b.writes.send(ctx, small, b.writes.probe))
+	reading.Wait()
+	return reads, writes
+}
 
 func (b *Bucket) explain(doing, name string, err error) error {
 	if err == nil {

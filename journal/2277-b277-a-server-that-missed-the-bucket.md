@@ -1,0 +1,21 @@
+# B277: a server that could not reach the bucket kept its tablets
+
+## How it showed
+
+An independent test of the core cut one of four servers off from the bucket. Every scan failed until that server was killed, and the status named no need.
+
+## Cause
+
+The leader's rounds knew only of servers and storage nodes.
+
+## Fix
+
+A server reports whether its last read and its last write of the bucket failed. The leader then has up to four others try, and the server once more. One that fails where most succeed is fenced after five rounds, and shunned, as one that misses a volume is. Wrong or expired keys fare the same. If the bucket fails for all, nobody is fenced.
+
+## Test
+
+`accidents.TestBugAServerThatMissesTheBucketKeepsItsTablets`.
+
+## Cost
+
+While a bucket is away, each server that needs it causes up to five small reads and writes in each round.
