@@ -85,7 +85,8 @@ func TestBugServerNeverJoinsAfterAFullRestore(t *testing.T) {
 func TestBugServerThatIsLeftBehindExitsWithTheReason(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	c := newCluster(t, setup{})
+	mark := t.TempDir() + "/stay-down"
+	c := newCluster(t, setup{env: []string{"TERN_STAY_DOWN_FILE=" + mark}})
 	disks := append([]string{"master1"}, threeStores...)
 	c.fill("t")
 	c.snapshot(disks...)
@@ -101,4 +102,11 @@ func TestBugServerThatIsLeftBehindExitsWithTheReason(t *testing.T) {
 	if status := c.processes["server1"].Cmd.ProcessState.ExitCode(); !strings.Contains(string(unit), fmt.Sprintf("RestartPreventExitStatus=%d\n", status)) {
 		t.Errorf("it exits with %d, and its service would restart it", status)
 	}
+
+	c.launch("server1") // B406: as Kubernetes does.
+	mustLog(c, "server1", "stays down")
+	c.awaitExit("server1")
+	testkit.Check(t, os.Remove(mark))
+	c.start("server1")
+	c.mustServe()
 }

@@ -60,8 +60,8 @@ start_nodes() {
   done
 }
 
-for pod in "${nodes[@]}" tern-init; do add_host "$(of "$pod" .host)"; done
-for pod in "${nodes[@]}" tern-init; do make_root "$pod"; done
+for pod in "${nodes[@]}" tern-{init,rollback}; do add_host "$(of "$pod" .host)"; done
+for pod in "${nodes[@]}" tern-{init,rollback}; do make_root "$pod"; done
 start_nodes
 for pod in "${nodes[@]}"; do
   await is_live "$pod"
@@ -77,6 +77,9 @@ main_job --masters $TERN_MASTERS
 tern table create kept r
 tern put kept truck-7 r:state=parked
 (become tern-server-0 safe-to-stop tern-store-0 --wait 2m)
+(become tern-rollback)
+if (become tern-rollback safe-to-keep-only tern-store-{0,1}) 2>rollback.log; then fail "a rollback may remove a storage node"; fi
+grep tern-store-2 rollback.log
 
 kill -KILL "${pids[@]}"
 wait "${pids[@]}" 2>/dev/null || true

@@ -16,7 +16,7 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- end }}
 {{- end }}
 
-{{/* What the spec of every pod has. */}}
+{{/* What the spec of every pod has. It ends inside volumes. */}}
 {{- define "tern.pod" -}}
 automountServiceAccountToken: false
 enableServiceLinks: false # Their variables could begin with TERN_, and be taken for flags.

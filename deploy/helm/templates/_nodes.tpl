@@ -11,6 +11,9 @@ kind: StatefulSet
 metadata:
   name: {{ $name }}
   labels: {{ toJson $labels }}
+  {{- if ne .role "server" }}
+  annotations: {argocd.argoproj.io/sync-options: Prune=false} # Argo CD renders the chart without a look at what runs.
+  {{- end }}
 spec:
   serviceName: {{ .root.Release.Name }}-nodes
   replicas: {{ $values.replicas }}
@@ -24,6 +27,9 @@ spec:
       labels: {{ toJson $labels }}
     spec:
       {{- include "tern.pod" .root | nindent 6 }}
+        {{- if eq .role "server" }}
+        - {name: data, emptyDir: {}} # It outlives the container, and not the pod.
+        {{- end }}
       terminationGracePeriodSeconds: 600 # A server first hands over its tablets.
       nodeSelector: {{ merge (dict) $inZone $values.nodeSelector | toJson }}
       tolerations: {{ toJson $values.tolerations }}
@@ -68,8 +74,8 @@ spec:
           resources: {{ toJson $values.resources }}
           volumeMounts:
             - {name: certs, mountPath: /etc/tern/certs, readOnly: true}
-  {{- if ne .role "server" }}
             - {name: data, mountPath: /var/lib/tern}
+  {{- if ne .role "server" }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

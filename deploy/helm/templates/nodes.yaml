@@ -15,4 +15,4 @@
 {{- include "tern.nodes" (dict "root" $ "role" "store" "zone" $zone "port" 7301 "http" 7401 "args" $args) }}
 {{- end }}
 
-{{- include "tern.nodes" (dict "root" . "role" "server" "port" 7101 "http" 7201 "args" (list "--bigtable=:8086" $etcd)) }}
+{{- include "tern.nodes" (dict "root" . "role" "server" "port" 7101 "http" 7201 "args" (list "--bigtable=:8086" "--stay-down-file=/var/lib/tern/stay-down" $etcd)) }}

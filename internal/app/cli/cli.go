@@ -91,7 +91,7 @@ environment, as $TERN_MASTERS and so on.`,
 	addGroup(root, "Work with data:", a.tableCommand(), a.putCommand(), a.addCommand(), a.getCommand(), a.scanCommand(), a.deleteCommand(),
 		a.countCommand(), a.latestCommand(), a.seriesCommand(),
 		a.importCommand(), a.ingestCommand(), a.exportCommand(), a.backupCommand(), a.offsiteCommand())
-	addGroup(root, "Look after it:", a.statusCommand(), a.checkCommand(), a.safeToStopCommand(), a.inspectCommand(),
+	addGroup(root, "Look after it:", a.statusCommand(), a.checkCommand(), a.safeToStopCommand(), a.safeToKeepOnlyCommand(), a.inspectCommand(),
 		a.drainCommand(), a.forgetStoreCommand(), a.forgetDiskCommand(), a.removeMasterCommand(), a.acceptLossCommand(), a.confirmTimeCommand(),
 		a.recoverMasterCommand(), a.confirmRecoveryCommand(),
 		a.tabletsCommand(), a.splitCommand(), a.moveCommand(), a.mergeCommand(), a.flushCommand(), a.compactCommand(), a.settingsCommand())

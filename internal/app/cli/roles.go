@@ -126,6 +126,7 @@ the memory of its machine, or of its container.`,
 	flags.Var(sizeFlag{&c.BufferBytes}, "buffer-bytes", "memory for writes that are not yet in sorted files")
 	flags.Var(sizeFlag{&c.CacheBytes}, "cache-bytes", "memory for blocks of sorted files")
 	flags.Var(sizeFlag{&c.LogBytes}, "log-bytes", "the most log that a recovery should have to replay")
+	flags.StringVar(&c.StayDownFile, "stay-down-file", "", "make this `FILE` on exit code 3, and do not start while it exists")
 	return roleCommand(cmd, &c.Config, local.ServerPort, local.ServerHTTPPort, func(ctx context.Context) error {
 		return node.RunServer(ctx, c)
 	})

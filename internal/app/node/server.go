@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"os"
 	"time"
 
 	"github.com/terntables/tern/internal/app/node/pages"
@@ -25,6 +27,8 @@ import (
 type ServerConfig struct {
 	Config
 	Bigtable string // The address of the gateway.
+	// StayDownFile, unless it is empty, is made when the server ends for a reason that NeedsAPerson, and keeps it from starting again.
+	StayDownFile string
 
 	LeaseTTL                          time.Duration
 	BufferBytes, CacheBytes, LogBytes int64
@@ -32,6 +36,25 @@ type ServerConfig struct {
 
 // RunServer runs a table server and its Bigtable gateway until ctx ends.
 func RunServer(ctx context.Context, c ServerConfig) error {
+	if c.StayDownFile == "" {
+		return runServer(ctx, c)
+	}
+	if _, err := os.Stat(c.StayDownFile); err == nil {
+		return fmt.Errorf("%w. It stays down until you delete %s, or in Kubernetes its pod", continuity.ErrLeftBehind, c.StayDownFile)
+	}
+	// Now is the time to find out that it cannot be made.
+	draft := c.StayDownFile + ".draft"
+	if err := os.WriteFile(draft, nil, 0o600); err != nil {
+		return fmt.Errorf("--stay-down-file: %w", err)
+	}
+	err := runServer(ctx, c)
+	if NeedsAPerson(err) {
+		return errors.Join(err, os.Rename(draft, c.StayDownFile))
+	}
+	return err
+}
+
+func runServer(ctx context.Context, c ServerConfig) error {
 	limit := tuning.ForServer(c.BufferBytes, c.CacheBytes)
 	return run(ctx, c.Config, func(ctx context.Context, n *node) error {
 		n.Log.Info("sharing out memory", "buffer_mib", c.BufferBytes>>20, "cache_mib", c.CacheBytes>>20, "limit_mib", limit>>20)
