@@ -153,15 +153,22 @@ func callsToInstance(r *rig, id string) map[string]error {
 	return results
 }
 
-// B146.
-func TestARestoreSaysThatItsTableLeavesTheInstance(t *testing.T) {
+// B146, B408.
+func TestBugARestoredTableStaysInItsInstance(t *testing.T) {
 	r := newRig(t, local.Options{Servers: 1})
 	wantCalls(t, r, "fleet", codes.OK) // Which makes a table.
 	run := func(command string) string {
 		return tern(t, append(strings.Fields(command), "--masters", r.node("master-1").Addr)...).succeeds()
 	}
 	run("backup create made monday")
-	contains(t, "the restore", run("backup restore monday again"), "projects/p/instances/fleet", "every Bigtable instance")
-	run("backup create again tuesday")
-	equal(t, "the restore of a backup of no instance", run("backup restore tuesday third"), "Restored table third, with no expiry rules.\n")
+	place := t.TempDir()
+	run("backup restore monday again")
+	run("backup copy-out monday " + place)
+	run("backup copy-in " + place + " copied")
+	for _, table := range []string{"again", "copied"} {
+		contains(t, table, run("table describe --json "+table), "projects/p/instances/fleet")
+	}
+	run("instance restrict") // No Bigtable client could now reach a table of that instance.
+	run("backup copy-in " + place + " shared")
+	equal(t, "whether it has an instance", strings.Contains(run("table describe --json shared"), "fleet"), false)
 }

@@ -122,16 +122,7 @@ that the backup holds: give them some with 'tern table alter', or restore with -
 	options := addRestoreOptions(cmd)
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
 		rules := map[bool]string{true: "its", false: "no"}[options.KeepRules]
-		backup, err := c.DescribeBackup(ctx, args[0])
-		if err != nil {
-			return err
-		}
-		shared := ""
-		if backup.Instance != "" {
-			shared = fmt.Sprintf("\nIts backup belongs to %s, but every Bigtable instance can read, change and delete this table."+
-				" To keep it to one, restore it by Bigtable's RestoreTable instead.", backup.Instance)
-		}
-		return out.done(c.RestoreTable(ctx, args[1], args[0], *options), "Restored table %s, with %s expiry rules.%s", args[1], rules, shared)
+		return out.done(c.RestoreTable(ctx, args[1], args[0], *options), "Restored table %s, with %s expiry rules.", args[1], rules)
 	})
 }
 

@@ -146,14 +146,31 @@ func (a *arrival) loadAndRestore(ctx context.Context, table string, keepRules bo
 	return a.client.RestoreTable(ctx, request)
 }
 
+// instance returns the backup's, unless this cluster takes no calls under that. The table has it from its draft.
+func (a *arrival) instance(ctx context.Context) (schema.Instance, error) {
+	if a.Backup.Instance == "" {
+		return "", nil
+	}
+	status, err := a.client.Status(ctx)
+	if err != nil || !status.Instances.Takes(a.Backup.Instance, status.Instance) {
+		return "", err
+	}
+	return a.Backup.Instance, nil
+}
+
 // load fills the draft, and makes a backup of it that has just what the copy has.
 func (a *arrival) load(ctx context.Context) error {
+	instance, err := a.instance(ctx)
+	if err != nil {
+		return err
+	}
 	// Half, so that an older master can still give the table its rules once the draft has split.
 	mostCuts := min(wire.MaxCuts, wire.MaxDefinitionBytes/2/len(codec.Marshal(a.Families)))
 	for _, request := range []*wire.CreateTableRequest{
 		{Name: a.draft, Families: a.changes(schema.Create), Cuts: wire.Cuts{}.Append(fewEnough(a.Cuts, mostCuts, maxCutBytes)...), NoBloomFilters: a.NoBloomFilters},
 		{Name: a.ledger, Families: []schema.Change{{Op: schema.Create, Family: doneFamily}}},
 	} {
+		request.Instance = instance
 		if _, err := a.client.CreateTable(ctx, request); unless(errs.Exists, err) != nil {
 			return err
 		}
