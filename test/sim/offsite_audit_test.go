@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/test/sim/world"
 )
 
 // The earlier syncs use up what a server may read at once, as the first 256 MiB of a large copy do.
@@ -36,5 +37,32 @@ func TestBugASyncReadsALargeCopyThrough(t *testing.T) {
 			}
 		}
 		t.Error("the restored table lacks its row")
+	})
+}
+
+func TestBugTheCopysAgeHidesNoOutageInWhichTheClocksWentBack(t *testing.T) {
+	t.Parallel()
+	simulateSites(t, calm(), everyFewSeconds, func(s *sites) {
+		s.syncCopy()
+		heal, boot := s.bucket.Fail(failing(world.BucketHangs)), s.blackout(nil)
+		time.Sleep(time.Hour)
+		for _, n := range s.nodes() {
+			n.SkewClock(-time.Hour)
+		}
+		boot()
+		for range 2 { // The second leader has seen no outage.
+			time.Sleep(30 * time.Second)
+			if status := s.offsiteStatus(); *status.AgeS < time.Hour.Seconds() && !status.MayBeOlder {
+				t.Errorf("after an hour without a point, the age is %v s", *status.AgeS)
+			}
+			for _, n := range s.masters {
+				n.kill()()
+			}
+		}
+		heal()
+		s.syncCopy()
+		if s.offsiteStatus().MayBeOlder {
+			t.Error("the age of a new point is in doubt")
+		}
 	})
 }

@@ -165,6 +165,9 @@ func showCopy(out *output, s *tern.OffsiteStatus) {
 	} else {
 		out.printf("Age       %.1f s: the newest point began at %s, and has %s\n", *s.AgeS, pointTime(s.Point.Began), count(s.Point.Tablets, "tablet"))
 	}
+	if s.MayBeOlder {
+		out.printf("          or more, if the clocks were set back while all machines were off\n")
+	}
 	if s.Problem != "" {
 		out.printf("Problem   %s\n", s.Problem)
 	}

@@ -41,6 +41,8 @@ const maxWitnesses = 16
 
 // judge keeps the run count, and decides what to publish. It does no I/O.
 type judge struct {
+	unwitnessed bool // No machine could say how long ago the last term ended.
+
 	registry.Time
 	published clock.Record // The latest that etcd is known to have.
 
@@ -123,6 +125,7 @@ func (j *judge) weigh(round round) {
 	}
 	witnessed := j.catchUp(readings, v, first, waited)
 	if first {
+		j.unwitnessed = !witnessed
 		j.began, j.Gap = max(j.run, j.published.Term+1), j.Gap || !witnessed && j.published.Run != 0
 	}
 	j.hear(round, first, waited)

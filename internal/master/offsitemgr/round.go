@@ -170,6 +170,11 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 	if err != nil {
 		return err
 	}
+	if !record.Last.Outage && m.outageSinceLast() { // For the next leader.
+		if _, err := m.changeUnlessRestarted(ctx, record, func(o *registry.Offsite) { o.Last.Outage = true }); err != nil {
+			return errs.New(errs.Busy, "%w", err)
+		}
+	}
 	if err := m.AwaitFoundingTables(ctx); err != nil {
 		return err
 	}

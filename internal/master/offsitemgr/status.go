@@ -32,9 +32,17 @@ func (m *Manager) age() (_ time.Duration, known bool) {
 	return max(elapsed, time.Duration(max(now-last.Began, run-last.BeganRun, wall-beganWall))*time.Microsecond), last.Number != 0
 }
 
+// outageSinceLast reports whether all four clocks may have missed some time since the newest point.
+func (m *Manager) outageSinceLast() bool {
+	outage := m.Time.AfterOutage()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.record.Last.Outage || outage && m.record.Last.Number != 0 && m.newest.name.Number == 0
+}
+
 // copyStatus is Status without the restores.
 func (m *Manager) copyStatus() *wire.OffsiteStatus {
-	s := new(wire.OffsiteStatus)
+	s := &wire.OffsiteStatus{MayBeOlder: m.outageSinceLast()}
 	age, known := m.age()
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -105,6 +113,8 @@ func (m *Manager) AddTo(status *wire.Status) {
 		status.Tell("the off-site copy has no complete point yet, and protects nothing: tern offsite status says what it waits for")
 	case *s.AgeS > (s.Every + overdueAfter).Seconds():
 		status.Need(fmt.Sprintf("the off-site copy is over %v old: tern offsite status says which keys are late, and why", s.Every+overdueAfter))
+	case s.MayBeOlder:
+		status.Tell("the off-site copy has no point from after the last outage, so its age is not certain")
 	}
 }
 
@@ -115,9 +125,9 @@ func (m *Manager) Measure(report metrics.Report) {
 		return
 	}
 	age := math.Inf(1)
-	if s.AgeS != nil {
+	if s.AgeS != nil && !s.MayBeOlder {
 		age = *s.AgeS
 	}
-	report("tern_offsite_age_seconds", "Since the newest complete point of the off-site copy began. It is infinite until there is one.", age)
+	report("tern_offsite_age_seconds", "Since the newest complete point of the off-site copy began. It is infinite until there is one, and after an outage of all machines.", age)
 	report("tern_offsite_interval_seconds", "The time between two points of the off-site copy.", s.Every.Seconds())
 }

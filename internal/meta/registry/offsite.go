@@ -40,6 +40,7 @@ type LastPoint struct {
 	wire.OffsitePoint
 	Number   uint64
 	BeganRun int64 // The run count when it began.
+	Outage   bool  `json:",omitzero"` // All machines have been off since, for a time that only their clocks tell.
 }
 
 // Offsite returns the record, which is zero if no copy has been started.

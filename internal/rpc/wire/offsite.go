@@ -97,8 +97,10 @@ type OffsiteStatus struct {
 	Running bool   `json:"running"`
 	OffsiteSettings
 	// AgeS is at least the seconds since the newest complete point began. It is nil until there is one.
-	AgeS  *float64      `json:"age_s"`
-	Point *OffsitePoint `json:"point"`
+	AgeS *float64 `json:"age_s"`
+	// MayBeOlder says that all machines have been off since that point. If their clocks were set back meanwhile, AgeS is too low.
+	MayBeOlder bool          `cbor:",omitempty" json:"may_be_older,omitempty"`
+	Point      *OffsitePoint `json:"point"`
 	// Problem says why the latest round made no point. Late names a few of the key ranges that missed it.
 	Problem string   `json:"problem,omitempty"`
 	Late    []string `json:"late,omitempty"`
