@@ -92,14 +92,15 @@ func (c MemberConfig) waits(why error) {
 
 // Member is a running member.
 type Member struct {
-	config   MemberConfig
-	etcd     *embed.Etcd
-	ports    *ports
-	server   atomic.Pointer[etcdserver.EtcdServer] // That of etcd, for its own goroutines. Nil until it has started.
-	admitted atomic.Bool
-	logLevel zap.AtomicLevel
-	closing  sync.Once
-	stuck    chan struct{}
+	config    MemberConfig
+	etcd      *embed.Etcd
+	ports     *ports
+	server    atomic.Pointer[etcdserver.EtcdServer] // That of etcd, for its own goroutines. Nil until it has started.
+	admitted  atomic.Bool
+	unapplied atomic.Int64 // Bytes of failed transactions that boundLog has yet to count.
+	logLevel  zap.AtomicLevel
+	closing   sync.Once
+	stuck     chan struct{}
 
 	turnedAway  atomic.Pointer[turnedAway] // The latest.
 	unconfirmed bool                       // It has started from data that may be old. Member.Confirm does not change this.
@@ -138,6 +139,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	logger := zap.New(core, zap.WithPanicHook(fatalHook{c, zapcore.WriteThenPanic}), zap.WithFatalHook(fatalHook{c, zapcore.WriteThenFatal}))
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger.Named("etcd"))
 	options := append(survivingRemoval(), m.checkingRequirements()...)
+	options = append(options, m.countingFailedTransactions())
 	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), grpc.InTapHandle(m.gate))
 	cfg.InitialClusterToken = cmp.Or(how.token, cfg.InitialClusterToken)
 	added := how.addedTo != ""

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/meta/etcd"
@@ -71,6 +73,19 @@ func (m *Member) boundLog(logged int64) {
 	}
 }
 
+// countingFailedTransactions tells boundLog of those whose conditions fail: they are in the log, and no watch shows them.
+// Only the member that was called knows, so it counts as if each of the others had as many.
+func (m *Member) countingFailedTransactions() grpc.ServerOption {
+	return grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		reply, err := handle(ctx, request)
+		txn, isTxn := request.(*etcdserverpb.TxnRequest)
+		if outcome, _ := reply.(*etcdserverpb.TxnResponse); isTxn && !outcome.GetSucceeded() {
+			m.unapplied.Add(int64(proto.Size(txn) * max(len(m.config.Peers), 1)))
+		}
+		return reply, err
+	})
+}
+
 func bytesOf(entries []*raftpb.Entry) (bytes int64) {
 	for _, e := range entries {
 		bytes += int64(len(e.GetData()))
@@ -87,8 +102,9 @@ func (m *Member) awaitWritten(ctx context.Context, limit int64) bool {
 		_ = backoff.Sleep(ctx, spaceEvery)
 		return false
 	}
-	for end := server.AppliedIndex() + server.Cfg.SnapshotCount; limit > 0; {
+	for end := server.AppliedIndex() + server.Cfg.SnapshotCount; limit > 0; limit -= m.unapplied.Swap(0) {
 		select {
+		case <-time.After(spaceEvery):
 		case batch := <-changes.Chan():
 			if batch.CompactRevision != 0 || server.AppliedIndex() > end {
 				return false

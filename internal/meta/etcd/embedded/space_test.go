@@ -13,6 +13,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/etcd"
 	"github.com/terntables/tern/internal/meta/etcd/offline"
 	"github.com/terntables/tern/internal/meta/kv"
 )
@@ -170,6 +171,31 @@ func TestBugRestartsLetTheLogOutgrowItsBound(t *testing.T) {
 	must(t, backoff.Until(ctx, func() error {
 		_, entries, err := offline.ReadLog(config.dataDir() + "/wal")
 		if size := bytesOf(entries); err == nil && size > bound {
+			err = fmt.Errorf("the log has %d MiB since its last snapshot", size>>20)
+		}
+		return err
+	}))
+}
+
+func TestBugFailedTransactionsLetTheLogOutgrowItsBound(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := loneConfig(t)
+	config.smallQuota = 64 << 20
+	m, err := StartMember(ctx, config)
+	must(t, err)
+	defer m.Close()
+	store, err := etcd.Dial([]string{config.ListenClient}, nil)
+	must(t, err)
+	defer store.Close()
+	for range 80 {
+		_, err := store.Txn(ctx, []kv.Unchanged{{Key: "absent", Revision: 1}}, kv.Op{Key: "large", Value: make([]byte, 256<<10)})
+		must(t, err)
+	}
+	must(t, backoff.Until(ctx, func() error {
+		_, entries, err := offline.ReadLog(config.dataDir() + "/wal")
+		if size := bytesOf(entries); err == nil && size > 16<<20 {
 			err = fmt.Errorf("the log has %d MiB since its last snapshot", size>>20)
 		}
 		return err
