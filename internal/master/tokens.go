@@ -19,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/wal"
 )
 
@@ -90,7 +91,7 @@ func (l *leader) revokeToken(ctx context.Context, request *wire.TokenName) (*rpc
 // spreadRevocation returns once each server has heard of it or is fenced, and each other master has heard or has lost its lease.
 // A server that joins later reads the tokens first. A node from before registry.Safeguards cannot be told, and goes by etcd alone.
 func (l *leader) spreadRevocation(ctx context.Context, hash access.Hash) error {
-	var heard sync.Map // By incarnation, or by a master's name.
+	var heard sync.Map // By storage node, incarnation, or by a master's name.
 	tell := func(node any, call func(context.Context) (*rpc.None, error)) error {
 		if _, ok := heard.Load(node); ok {
 			return nil
@@ -103,6 +104,16 @@ func (l *leader) spreadRevocation(ctx context.Context, hash access.Hash) error {
 		heard.Store(node, nil)
 		return nil
 	}
+	// Storage nodes show a token only their metrics and profiles, so one that does not answer is not asked again.
+	var stores sync.WaitGroup
+	defer stores.Wait()
+	stores.Go(func() {
+		parallel.Each(lead.CallsAtOnce, l.Files.View().Nodes, func(_ int, n *files.Node) {
+			_ = tell(n, func(ctx context.Context) (*rpc.None, error) {
+				return control.Revoke.Call(ctx, l.Pool, n.Addr, &control.For[access.Hash]{Request: hash})
+			})
+		})
+	})
 	return backoff.Until(ctx, func() error {
 		servers, err := l.Registry.Incarnations(ctx)
 		if err != nil {

@@ -184,3 +184,33 @@ func TestBugARevokedTokenWorksAtAServerThatMissesEtcd(t *testing.T) {
 		t.Errorf("after the revocation has returned, a call with the token gives %v", err)
 	}
 }
+
+func TestBugAStorageNodeThatMissesEtcdShowsItsPagesToARevokedToken(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	leaked, first := r.token("leaked", api.Grants{Admin: []string{"*"}}), r.node("master-1")
+	sound := r.token("sound", api.Grants{Admin: []string{"*"}})
+	linked, cut := context.WithCancel(r.ctx)
+	defer cut()
+	site := testkit.Addr(t)
+	tern(t, "store", "--name", "cut-off", "--dir", t.TempDir(), "--domain", "far", "--listen", testkit.Addr(t), "--http", site, "--pprof",
+		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
+	shows := func(token, page string) bool {
+		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+site+page, nil)
+		r.must(err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := new(http.Transport{TLSClientConfig: leaked.TLS, DisableKeepAlives: true}).RoundTrip(request)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}
+	eventually(t, "the node shows its pages", func() bool {
+		return shows("", "/healthz") && shows(leaked.Token, "/metrics") && shows(sound.Token, "/debug/pprof/")
+	})
+
+	cut()
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	equal(t, "whether the revoked token is shown the metrics", shows(leaked.Token, "/metrics"), false)
+	if t.Failed() {
+		return
+	}
+	eventually(t, "the node, which may have missed a revocation, hides its profiles", func() bool { return !shows(sound.Token, "/debug/pprof/") })
+	equal(t, "whether a sound token is shown the metrics", shows(sound.Token, "/metrics"), true)
+}

@@ -6,7 +6,9 @@ import (
 
 	"github.com/terntables/tern/internal/app/node/datadir"
 	"github.com/terntables/tern/internal/app/node/tuning"
+	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/timeline"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/store"
 )
@@ -65,7 +67,8 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 			Listener: n.listener, FS: fs, Registry: reg, Pool: n.pool, Log: n.Log, Ready: n.readyUnless,
 			Capacity: c.Capacity, RepairRate: c.RepairRate, Metrics: n.metrics, Clock: machineClock(),
 			Replaceable: c.ReplaceableDisks, EtcdMembers: n.etcdClient.Voters, Working: working,
-			Location: f.Location("data"), FindRenamed: func(pattern string) string { return f.FindRenamed("data", pattern) },
+			HandleMore: func(calls *rpc.Server) { control.HandleRevoke(calls, n.tokens()) },
+			Location:   f.Location("data"), FindRenamed: func(pattern string) string { return f.FindRenamed("data", pattern) },
 		})
 	})
 }

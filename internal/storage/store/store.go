@@ -57,6 +57,8 @@ type Config struct {
 	// It is off by default, because a rollout onto wrong folders in that very place then loses data: journal 730.
 	Replaceable bool
 	Location    string // As in registry.Store.
+	// HandleMore adds the calls that are for the process, and not for its files.
+	HandleMore func(*rpc.Server)
 	// FindRenamed returns a folder near this one that has a file whose name matches, or "".
 	FindRenamed func(pattern string) string
 	Metrics     prometheus.Registerer
@@ -333,6 +335,9 @@ func (s *store) server() *rpc.Server {
 	server.HandleTunnel(s.Pool, s.isNode) // For masters that miss the other nodes.
 	if s.EtcdMembers != nil {
 		wire.EtcdMembers.Handle(server, func(context.Context, *rpc.None) (*[]string, error) { return new(s.EtcdMembers()), nil })
+	}
+	if s.HandleMore != nil {
+		s.HandleMore(server)
 	}
 	s.arrivals.handleReadClock(server, clock.OrProcess(s.Clock))
 	return server

@@ -51,6 +51,7 @@ type Site struct {
 	Keyring *authz.Keyring
 	Log     *slog.Logger
 	// Vouch, once it is set, must accept a token for the operators' pages while the Keyring is stale, but for a monitor's metrics.
+	// Without it, a stale Keyring opens no page that is for admins.
 	Vouch atomic.Pointer[func(ctx context.Context, secret string) error]
 
 	mux      http.ServeMux
@@ -145,8 +146,8 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 	}
 	// A scraper must still see the masters that are left when most are down.
 	scrapes := right == access.Monitor && caller.Token != nil && caller.Token.Monitor
-	if vouch := s.Vouch.Load(); caller.Token != nil && right != access.Known && !scrapes && vouch != nil {
-		if err := s.Keyring.CheckFresh(r.Context()); err != nil && (*vouch)(r.Context(), Token(r)) != nil {
+	if vouch := s.Vouch.Load(); caller.Token != nil && right != access.Known && !scrapes && (vouch != nil || right == access.Admin) {
+		if err := s.Keyring.CheckFresh(r.Context()); err != nil && (vouch == nil || (*vouch)(r.Context(), Token(r)) != nil) {
 			return caller, err
 		}
 		if caller, err = s.Keyring.Identify(r.Context(), r.TLS, Token(r)); err != nil { // The copy may just have changed.
