@@ -12,13 +12,14 @@ The limit is in the table's record, while a grant goes by name. The master summe
 
 Dropping a table that has a limit takes admin rights on all tables, like changing the limit.
 
-Servers report a sum of hashes of their tablets' ends, which cancel out only if each key is served once. Otherwise the table counts as no smaller than at its last whole count, for up to a minute.
+Servers report a sum of hashes of their tablets' ends, which cancel out only if each key is served once. Otherwise the table keeps its last size, which servers repeat to a new leader, until the leader has summed its rows in the catalog.
+A first fix kept the last whole count for a minute, in the leader's memory, and so missed a longer absence and a new leader.
 
 ## Test
 
 `TestAFullTableRefusesWritesUntilItHasRoom` and `TestATableDoesNotShrinkWhileATabletIsAway`.
-`quota.TestBugATableShrinksIfTheLeaderChangesWhileATabletIsAway` shows what is left, and is expected to fail.
+`quota.TestBugATableShrinksIfTheLeaderChangesWhileATabletIsAway` covers the new leader.
 
 ## Cost
 
-A table's own admin can no longer drop it if it has a limit. While tablets move, a drop of rows can take a minute to make room. A new leader has no earlier count, so a tablet that is away just then is still missed.
+A table's own admin can no longer drop it if it has a limit. While a tablet of such a table is away, the leader reads the table's rows again and again, for a twentieth of the time. Reports have one more optional field.

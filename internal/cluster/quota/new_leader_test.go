@@ -17,8 +17,9 @@ func TestBugATableShrinksIfTheLeaderChangesWhileATabletIsAway(t *testing.T) {
 		usage = append(usage, Usage{Tables: map[ids.Table]int64{7: h.Bytes}, Holdings: map[ids.Table]Holding{7: h}})
 	}
 	limits := map[ids.Table]int64{7: 20}
-	testkit.Equal(t, "the whole table", Rule(usage, limits, nil).Tables[7].Bytes, 31)
-	if size := Rule(usage[:1], limits, nil).Tables[7]; size.Bytes < size.Limit {
-		testkit.KnownBug(t, 275)("the full table has room: %d of %d bytes", size.Bytes, size.Limit)
-	}
+	var survivor Ledger
+	survivor.Obey(Rule(usage, limits, nil, nil))
+	left := survivor.Usage(func(table ids.Table) Holding { return usage[0].Holdings[table] })
+	testkit.Equal(t, "the size by the last leader's ruling", Rule([]Usage{left}, limits, nil, nil).Tables[7].Bytes, 31)
+	testkit.Equal(t, "the size by the catalog", Rule(usage[:1], limits, map[ids.Table]int64{7: 31}, nil).Tables[7].Bytes, 31)
 }

@@ -5,9 +5,6 @@
 package quota
 
 import (
-	"cmp"
-	"time"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/terntables/tern/internal/base/ids"
@@ -20,6 +17,8 @@ type Usage struct {
 	Tables map[ids.Table]int64 `cbor:",omitempty"` // The bytes in its files of those in Ruling.Tables.
 	// Holdings says more of the same tables. Nodes of cluster version 5 neither send nor read it.
 	Holdings map[ids.Table]Holding `cbor:",omitempty"`
+	// Ruled has the Bytes of each table in the server's ruling, for a new leader.
+	Ruled map[ids.Table]int64 `cbor:",omitempty"`
 }
 
 // Holding is some tablets of one table.
@@ -58,21 +57,21 @@ type TableSize struct {
 	Bytes, Limit int64
 	Unflushed    int64 `cbor:",omitempty"` // As in Holding. Nobody can say how much of it will be left in files.
 
-	whole   int64     // The Bytes of the last count that had every tablet.
-	counted time.Time // When that was.
+	Partial bool `cbor:"-"` // Some tablet was in no server's Usage.
 }
-
-// wholeCountLife outlasts a recovery. A drop of rows makes room after it, even if some tablet is always on the move.
-const wholeCountLife = time.Minute
 
 // Full reports whether the table takes no more cells.
 func (s TableSize) Full() bool { return s.Limit > 0 && s.Bytes >= s.Limit }
 
 // Rule decides from the usage of all servers, the tables' limits, and the last ruling, which may be nil.
-func Rule(servers []Usage, limits map[ids.Table]int64, last *Ruling) *Ruling {
+// A table that lacks a tablet shrinks only by stored, which has the bytes that the catalog has just given for some.
+func Rule(servers []Usage, limits, stored map[ids.Table]int64, last *Ruling) *Ruling {
 	r := &Ruling{Shares: map[string]float64{}, Tables: map[ids.Table]TableSize{}}
-	demands, sums := map[string][]Demand{}, map[ids.Table]Holding{}
+	demands, sums, ruled := map[string][]Demand{}, map[ids.Table]Holding{}, map[ids.Table]int64{}
 	for _, usage := range servers {
+		for table, n := range usage.Ruled {
+			ruled[table] = max(ruled[table], n)
+		}
 		for token, d := range usage.Tokens {
 			demands[token] = append(demands[token], d)
 		}
@@ -85,12 +84,16 @@ func Rule(servers []Usage, limits map[ids.Table]int64, last *Ruling) *Ruling {
 		r.Shares[token] = fairShare(all)
 	}
 	for table, limit := range limits {
-		size, sum := cmp.Or(last, &noRuling).Tables[table], sums[table]
-		size.Bytes, size.Unflushed, size.Limit = sum.Bytes, sum.Unflushed, limit
-		if sum.Coverage == wholeTable {
-			size.whole, size.counted = sum.Bytes, time.Now()
-		} else if time.Since(size.counted) < wholeCountLife { // A table does not shrink because some tablet is away.
-			size.Bytes = max(size.Bytes, size.whole)
+		sum := sums[table]
+		size := TableSize{Bytes: sum.Bytes, Limit: limit, Unflushed: sum.Unflushed, Partial: sum.Coverage != wholeTable}
+		switch bytes, counted := stored[table]; {
+		case !size.Partial:
+		case counted:
+			size.Bytes = max(size.Bytes, bytes)
+		case last != nil:
+			size.Bytes = max(size.Bytes, last.Tables[table].Bytes)
+		default:
+			size.Bytes = max(size.Bytes, ruled[table])
 		}
 		r.Tables[table] = size
 	}

@@ -26,7 +26,7 @@ func poll(servers []Ledger, limits map[ids.Table]int64, bytesEach int64) {
 	for i := range servers {
 		usage = append(usage, servers[i].Usage(func(ids.Table) Holding { return Holding{Bytes: bytesEach} }))
 	}
-	ruling := Rule(usage, limits, nil)
+	ruling := Rule(usage, limits, nil, nil)
 	for i := range servers {
 		servers[i].Obey(ruling)
 	}
@@ -138,6 +138,7 @@ func TestATableIsFullByTheSumOverServers(t *testing.T) {
 func TestATableDoesNotShrinkWhileATabletIsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var ruling *Ruling
+		var stored map[ids.Table]int64
 		count := func(what string, want int64, sizes ...int64) {
 			var usage []Usage
 			for i, tablet := range []keys.Range{{End: []byte("m")}, {Start: []byte("m")}}[:len(sizes)] {
@@ -145,7 +146,7 @@ func TestATableDoesNotShrinkWhileATabletIsAway(t *testing.T) {
 				h.Add(tablet, sizes[i], 0)
 				usage = append(usage, Usage{Tables: map[ids.Table]int64{7: h.Bytes}, Holdings: map[ids.Table]Holding{7: h}})
 			}
-			if ruling = Rule(usage, map[ids.Table]int64{7: 20}, ruling); ruling.Tables[7].Bytes != want {
+			if ruling = Rule(usage, map[ids.Table]int64{7: 20}, stored, ruling); ruling.Tables[7].Bytes != want {
 				t.Errorf("%s, the table has %d bytes, not %d", what, ruling.Tables[7].Bytes, want)
 			}
 		}
@@ -153,8 +154,10 @@ func TestATableDoesNotShrinkWhileATabletIsAway(t *testing.T) {
 		count("without one tablet", 31, 1)
 		count("without both", 31)
 		count("after a drop of rows", 3, 1, 2)
-		time.Sleep(wholeCountLife)
-		count("long after the last whole count", 1, 1)
+		time.Sleep(time.Hour)
+		count("long after the last whole count", 3, 1)
+		stored = map[ids.Table]int64{7: 2}
+		count("by the catalog, after another drop", 2, 0)
 	})
 }
 
