@@ -45,6 +45,8 @@ type Term struct {
 
 // ClusterTime is the time of day. No part of a master goes by its own wall clock.
 type ClusterTime interface {
+	// AfterOutage reports whether the run count may have missed any length of time just before this term.
+	AfterOutage() bool
 	Now() time.Time
 	Sample() clock.Sample
 	Record() *clock.Record
