@@ -24,7 +24,11 @@ func bearer(ctx context.Context, name string, g access.Grants) context.Context {
 func poll(servers []Ledger, limits map[ids.Table]int64, bytesEach int64) {
 	var usage []Usage
 	for i := range servers {
-		usage = append(usage, servers[i].Usage(func(ids.Table) Holding { return Holding{Bytes: bytesEach} }))
+		h := Holding{Bytes: bytesEach}
+		if i == 0 { // So that together they have every tablet.
+			h.Coverage = wholeTable
+		}
+		usage = append(usage, servers[i].Usage(func(ids.Table) Holding { return h }))
 	}
 	ruling := Rule(usage, limits, nil, nil)
 	for i := range servers {
