@@ -118,7 +118,7 @@ func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding
 	}
 
 	next := old.Record
-	next.Run += late.Microseconds()
+	next.Run += late.Microseconds() - s.time.Standing().Surplus()
 	if left, _, err := s.Registry.Time(ctx); err == nil {
 		copier.Copy(s.files, old.Record, next, left)
 	}

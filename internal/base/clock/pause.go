@@ -21,17 +21,24 @@ type Lapse struct {
 	From, To, By int64
 }
 
+// Covers reports whether a step for l keeps every cell as long as one for another lapse does.
+func (l Lapse) Covers(other Lapse) bool {
+	return l.From <= other.From && l.To >= other.To && l.By >= other.By
+}
+
+func (s Step) lapse() Lapse { return Lapse{From: s.Since, To: s.until(), By: s.By} }
+
 // Covers reports whether some step keeps the cells of a lapse for their whole age limit.
 func (h History) Covers(l Lapse) bool {
 	return l.By == 0 || slices.ContainsFunc(h.Steps, func(s Step) bool {
-		return s.Kind == Pause && s.Since <= l.From && s.until() >= l.To && s.By >= l.By
+		return s.Kind == Pause && s.lapse().Covers(l)
 	})
 }
 
 // pauseFinder compares each Sample with what the earlier ones predict.
 //
-// Steps are never dropped, so a slow poll must cause none. A delay only lowers a sample. So a
-// sample shows a pause only if it is ahead both of the promptest before it, and of the server's timestamps.
+// A delay only lowers a sample. So a sample shows a pause only if it is ahead both of the promptest before it, and of the server's timestamps.
+// That is the least that the pause can have been. The leader allows for the most, by Standing.Gained.
 type pauseFinder struct {
 	last    Sample
 	elapsed time.Duration // When it arrived.

@@ -79,7 +79,7 @@ func TestAPauseThatShowsInSmallPartsIsFound(t *testing.T) {
 	})
 }
 
-// The limit for pauses. One of a second, after which polls take 0.6 s, gives the samples of one of 0.4 s, after which the answers do.
+// So the leader must allow for the delay too. A pause of a second, after which polls take 0.6 s, gives the samples of one of 0.4 s, after which the answers do.
 func TestAPauseIsMeasuredShortByTheDelayOfThePolls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const pause, delay = time.Second, 600 * time.Millisecond

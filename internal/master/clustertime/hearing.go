@@ -63,6 +63,7 @@ func (j *judge) hear(round round, first, waited bool) {
 		delete(j.heard, id)
 		delete(j.slips, id)
 		delete(j.paces, id)
+		delete(j.doubts, id)
 	}
 }
 
@@ -94,12 +95,24 @@ func (j *judge) tolerance() int64 {
 
 // vouch takes a server's run count from between two of the leader's, unless it is too far from them.
 // If it is ahead, the leader may have been paused, together with a server that agrees with it.
-func (j *judge) vouch(id ids.Incarnation, its, asked, answered int64) bool {
-	if its < asked-j.tolerance() || j.vouching && its > answered+j.tolerance() {
+func (j *judge) vouch(id ids.Incarnation, its clock.Standing, asked, answered int64) bool {
+	run := its.Vouched()
+	if run < asked-j.tolerance() || j.vouching && run > answered+j.tolerance() {
 		return false
 	}
-	j.heard[id] = max(j.heard[id], min(its, asked))
+	if until := min(run, asked); until > j.heard[id] {
+		if j.vouching && !j.allowForDelay(id, its, answered) {
+			return false
+		}
+		j.heard[id] = until
+	}
 	return true
+}
+
+// vouchIn is vouch for a standing at some moment of a reading.
+func (j *judge) vouchIn(r reading, id ids.Incarnation, its clock.Standing) bool {
+	its.Ahead = its.Run - j.runWhenAsked(r)
+	return j.vouch(id, its, j.runWhenAsked(r), j.runWhenAnswered(r))
 }
 
 // awaitsMachine reports whether the machine of a server that is gone may yet answer, and show that it was not paused.
@@ -129,7 +142,7 @@ func (j *judge) hearServers(readings []reading) {
 			continue
 		}
 		j.noteSlip(r.incarnation, r.Server)
-		if r.Server.Published >= lastMove && j.vouch(r.incarnation, r.Server.Vouched(), j.runWhenAsked(r), j.runWhenAnswered(r)) {
+		if r.Server.Published >= lastMove && j.vouchIn(r, r.incarnation, r.Server) {
 			j.paces[r.incarnation] = pace{boot: r.boot(), lead: r.Server.Vouched() - r.Uptime.Elapsed.Microseconds()}
 		}
 	}
@@ -138,7 +151,7 @@ func (j *judge) hearServers(readings []reading) {
 	}
 	for id := range j.heard {
 		if r, runs := machines[j.paces[id].boot]; runs {
-			j.vouch(id, j.paces[id].lead+r.Uptime.Elapsed.Microseconds(), j.runWhenAsked(r), j.runWhenAnswered(r))
+			j.vouchIn(r, id, clock.Standing{Run: j.paces[id].lead + r.Uptime.Elapsed.Microseconds()})
 		}
 	}
 }
@@ -158,7 +171,7 @@ func (j *judge) hearPoll(id ids.Incarnation, its clock.Standing) {
 		return
 	}
 	if j.noteSlip(id, its); its.Published >= j.published.Last(clock.Move) {
-		j.vouch(id, its.Vouched(), j.run, j.run)
+		j.vouch(id, its, j.run, j.run)
 	}
 }
 

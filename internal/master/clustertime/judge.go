@@ -61,6 +61,7 @@ type judge struct {
 	// heard is clock.Record.Heard for each server that is not fenced, and slips its last clock.Standing.Slipped.
 	heard, slips map[ids.Incarnation]int64
 	paces        map[ids.Incarnation]pace
+	doubts       map[ids.Incarnation]doubt
 	fencing      int64 // The run count at which a server was last about to be fenced.
 	strict       bool  // The cluster's version allows clock.Record.StrictFrom.
 	vouching     bool  // It allows clock.Record.VouchedFrom. Until then only a clock.Silence holds expiry through a long pause.
@@ -74,7 +75,7 @@ func resume(last clock.Record, t registry.Time, own reading) *judge {
 	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds()}
 	j.adopt(registry.Oldest, last)
 	j.heard, j.slips, j.paces = map[ids.Incarnation]int64{}, map[ids.Incarnation]int64{}, map[ids.Incarnation]pace{}
-	j.inherited = last.Heard
+	j.doubts, j.inherited = map[ids.Incarnation]doubt{}, last.Heard
 	for _, id := range t.Silent {
 		j.heard[id] = j.inherited
 	}
@@ -167,7 +168,7 @@ func (j *judge) catchUp(readings []reading, v votes, first, waited bool) (witnes
 	for _, r := range readings {
 		run = max(run, j.witnessedBy(r))
 		if (first || waited) && r.heard && r.Server.Run > j.published.Run+maxOffset { // One that has just started has only that record to go by.
-			run = max(run, r.Server.Run+j.uptime-r.answered)
+			run = max(run, r.Server.Run-r.Server.Surplus()+j.uptime-r.answered)
 		}
 	}
 	if gain := min(run-j.run, v.latest-j.now()); gain > maxOffset/2 || (first || waited) && gain > 0 {
@@ -228,6 +229,11 @@ func (j *judge) recordWitnesses(readings []reading) {
 		p := j.paces[id]
 		if lead, listed := next[p.boot]; listed && p.lead >= lead-j.tolerance() {
 			servers[p.boot] = append(servers[p.boot], id)
+		}
+	}
+	for boot, its := range servers { // The next leader takes this for their pace.
+		for _, id := range its {
+			next[boot] = min(next[boot], j.paces[id].lead)
 		}
 	}
 	j.Witnesses, j.Servers = next, servers
