@@ -10,12 +10,12 @@ By reading, the race of B356. Only a leader raises `Record.Heard`, and it never 
 
 ## Fix
 
-None yet. That of B356 should cure it.
+That of [B356](2356-b356-a-slow-leader-fences-nobody.md).
 
 ## Test
 
-`sim.TestBugALeaderWithASlowLinkStopsExpiry` is the expected failure.
+`sim.TestBugALeaderWithASlowLinkStopsExpiry`, which was the expected failure.
 
 ## Cost
 
-None.
+Under such a leader a publication takes about 3 s. An age limit of a few seconds waits for it, and so does a read of a cell that is due.

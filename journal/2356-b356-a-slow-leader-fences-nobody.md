@@ -10,12 +10,14 @@ An independent test of the core delayed all that the leading master sends by 0.6
 
 ## Fix
 
-None yet. Servers could yield to a key that the leader sets first. A leader that cannot publish for some seconds should resign.
+A leader whose try has taken over 0.25 s and lost sets the key `turn` before the next, and deletes it with the publication. Servers do not advance the watermark while it exists. It has the leader's lease, so it needs no timer.
+
+To resign would not help a lone master, or when etcd is slow for all. To keep the key for good would leave every record late, and reads of expiring cells waiting. Servers of 0.1.0 ignore the key.
 
 ## Test
 
-`sim.TestBugALeaderWithASlowLinkFencesNobody` is the expected failure.
+`sim.TestBugALeaderWithASlowLinkFencesNobody`, which was the expected failure.
 
 ## Cost
 
-None.
+A server reads one more key before it advances the watermark. If a slow leader dies in its turn, reads of due cells wait for its lease to end.

@@ -116,6 +116,9 @@ func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding
 	if in.load().Tablets == 0 || !yielding.IsZero() && time.Since(*yielding) < electionWait {
 		return 0
 	}
+	if claimed, err := s.Registry.LeadersTurn(ctx); claimed || err != nil {
+		return 0
+	}
 
 	next := old.Record
 	next.Run += late.Microseconds() - s.time.Standing().Surplus()

@@ -87,7 +87,7 @@ func TestBugALeaderWithASlowLinkStopsExpiry(t *testing.T) {
 		time.Sleep(32 * time.Second)
 		row, err := st.admin.Table(fleeting).Get(st.within(serviceLimit), []byte("a"))
 		if st.must(err); len(row.Cells) > 0 {
-			testkit.KnownBug(t, 355)("a cell is returned 30 s after it was due")
+			t.Error("a cell is returned 30 s after it was due")
 		}
 	})
 }
@@ -96,7 +96,7 @@ func TestBugALeaderWithASlowLinkFencesNobody(t *testing.T) {
 	underASlowLeader(t, func(st *stage, _ *versions) {
 		st.owner.kill()
 		if !st.countsNotes(serviceLimit, 1) {
-			testkit.KnownBug(t, 356)("a dead server's tablets are unserved, and the leader has lost %d races", st.diary.count("the record was changed meanwhile"))
+			t.Errorf("a dead server's tablets are unserved, and the leader has lost %d races", st.diary.count("the record was changed meanwhile"))
 		}
 	})
 }

@@ -101,9 +101,23 @@ func (r *Registry) AdvanceWatermark(ctx context.Context, old Watermark, next clo
 	return r.kv.Txn(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, putWatermark(old, next)...)
 }
 
+// ClaimTurn asks the servers not to advance the watermark until the next PutTime, or the end of the leader's lease.
+func (t *Term) ClaimTurn(ctx context.Context) error {
+	claim := put(keyspace.TurnKey, true)
+	claim.Lease = t.lease
+	return t.commit(ctx, nil, claim)
+}
+
+// LeadersTurn reports whether a ClaimTurn holds.
+func (r *Registry) LeadersTurn(ctx context.Context) (bool, error) {
+	e, err := r.kv.Get(ctx, keyspace.TurnKey)
+	return e.Revision != 0, err
+}
+
 // PutTime publishes a record and what goes with it, if old is still the latest.
 func (t *Term) PutTime(ctx context.Context, old Watermark, next clock.Record, now Time) error {
-	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, append(putWatermark(old, next), put(keyspace.TimeKey, now))...)
+	ops := append(putWatermark(old, next), put(keyspace.TimeKey, now), kv.Op{Key: keyspace.TurnKey})
+	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, ops...)
 }
 
 // Time is what one leader leaves the next, beside the Watermark, so that it can tell how much time has passed.

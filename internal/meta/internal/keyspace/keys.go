@@ -121,6 +121,8 @@ const (
 	TimeKey    = Root + "time"
 	// StepsKey is written with them when there is a new step. It lies under HorizonKey, so one read or watch has both.
 	StepsKey = HorizonKey + "/steps"
+	// TurnKey exists while servers must leave HorizonKey to the leader. It has the leader's lease.
+	TurnKey = Root + "turn"
 
 	TokensPrefix = Root + "tokens/"
 	// TokensChangedKey is written with every change to the tokens, so that one small
@@ -146,7 +148,7 @@ var (
 	// unsavedKeys are prefixes of keys that are leased, or belong to one timeline or one etcd. A restore leaves them alone.
 	unsavedKeys = []string{
 		ClusterKey + "/", VotesPrefix, OffersPrefix, RestoringKey, DeletesHeldKey, SequenceKey, EventsPrefix, PagesPrefix, PinsPrefix, ComplaintsPrefix,
-		EarlierLeaderKey, LeaderKey, MastersPrefix, ServersPrefix, UnsteadyPrefix,
+		EarlierLeaderKey, LeaderKey, TurnKey, MastersPrefix, ServersPrefix, UnsteadyPrefix,
 		RunningPrefix, HeldPrefix, HeldRowsPrefix, ClosingPrefix, ReceiptsPrefix, StoppedPrefix, SwapKey, ReservedKey,
 	}
 	// routineKeys are prefixes of keys that change every second. An older value of one is still true.
