@@ -794,3 +794,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2407](2407-b407-the-copys-age-missed-an-outage.md) B407: the off-site copy's age missed an outage
 - [2409](2409-b409-failed-transactions-filled-etcds-log.md) B409: failed transactions took etcd's log past its bound
 - [2410](2410-b410-pages-for-a-revoked-token.md) B410: a node that missed etcd showed its pages to a revoked token
+- [2389](2389-b389-pauses-filled-the-record-of-the-time.md) B389: pauses filled the record of the time
+- [2428](2428-b428-moves-fill-the-record-of-the-time.md) B428: moves fill the record of the time

@@ -43,7 +43,7 @@ type Record struct {
 
 // History is the part of a Record that seldom changes.
 type History struct {
-	// Steps is oldest first, and only ever grows: an age limit that is set later may reach back to any of them.
+	// Steps is oldest first. An age limit that is set later may reach back to any of them, so one goes only if that changes no cutoff: see Fold.
 	Steps []Step `json:",omitzero" cbor:",omitempty"`
 	// Leaps were recorded by cluster version 2, oldest first. None is added.
 	Leaps []Leap `json:",omitzero" cbor:",omitempty"`
@@ -74,6 +74,7 @@ type Step struct {
 	Since, By  int64 `json:",omitzero" cbor:",omitempty"` // Only of a Pause.
 	Until      int64 `json:",omitzero" cbor:",omitempty"` // Likewise, from cluster version 5. Zero stands for Run.
 	After      int64 `json:",omitzero" cbor:",omitempty"` // Likewise: the Run of the record before.
+	Dropped    int   `json:",omitzero" cbor:",omitempty"` // How many of the steps before it have gone, from cluster version 6.
 }
 
 func (s Step) until() int64 { return cmp.Or(s.Until, s.Run) }
@@ -89,6 +90,14 @@ func (h History) Offset() int64 {
 		return 0
 	}
 	return h.Steps[len(h.Steps)-1].Offset
+}
+
+// Count returns how many steps there have been, with those that have gone.
+func (h History) Count() int {
+	if len(h.Steps) == 0 {
+		return 0
+	}
+	return len(h.Steps) + h.Steps[len(h.Steps)-1].Dropped
 }
 
 // Last returns the run count of the latest step of a kind, or zero.
@@ -177,16 +186,21 @@ func (r *Record) heldAt(heard int64, age time.Duration) int64 {
 	return lenient
 }
 
-// Highest returns the highest Cutoff of any record since one that had so many steps.
+// Highest returns the highest Cutoff of any record since one that had a Count.
 func (r *Record) Highest(age time.Duration, steps int) int64 {
 	highest := r.Cutoff(age)
-	for i := steps; i < len(r.Steps); i++ {
+	for i := len(r.Steps) - 1; i >= 0 && i+r.Steps[i].Dropped >= steps; i-- {
 		before := Record{Run: r.Steps[i].Run, Heard: r.Steps[i].Heard, StrictFrom: r.StrictFrom, VouchedFrom: r.VouchedFrom, History: History{r.Steps[:i], r.Leaps}}
-		if r.Steps[i].Offset < before.Offset() || r.Steps[i].Kind == Expire {
+		if r.rewinds(i) {
 			highest = max(highest, before.Cutoff(age))
 		}
 	}
 	return highest
+}
+
+// rewinds reports whether cutoffs may go back at a step.
+func (h History) rewinds(i int) bool {
+	return h.Steps[i].Kind == Expire || h.Steps[i].Offset < History{Steps: h.Steps[:i]}.Offset()
 }
 
 // Lag returns how much longer than an age limit the cells that are now expiring have lived, by the cluster time.

@@ -19,7 +19,7 @@ func (c Contents) Reach(r *clock.Record) Contents {
 		c.Reached = c.horizonAt(r, ages)
 		c.Ahead = !c.Reached.Equal(r.Horizon(ages))
 	}
-	c.Steps = len(r.Steps)
+	c.Steps = r.Count()
 	return c
 }
 

@@ -144,3 +144,15 @@ func TestSlowAnswersHideNoPauseOfTheLeader(t *testing.T) {
 		})
 	}
 }
+
+// B389. Each minute of a slow link adds a step, as the death of a busy machine can.
+func TestBugPausesFillTheRecordOfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink()
+		l.back = 600 * ms
+		l.talk(6*time.Hour, func() {})
+		if r := l.published; r.Count() < 300 || len(r.Steps) > 100 || r.Lag(3*time.Hour) > 2*l.back {
+			t.Errorf("the record has %d of %d steps, and a lag of %v", len(r.Steps), r.Count(), r.Lag(3*time.Hour))
+		}
+	})
+}

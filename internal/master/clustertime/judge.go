@@ -65,6 +65,7 @@ type judge struct {
 	fencing      int64 // The run count at which a server was last about to be fenced.
 	strict       bool  // The cluster's version allows clock.Record.StrictFrom.
 	vouching     bool  // It allows clock.Record.VouchedFrom. Until then only a clock.Silence holds expiry through a long pause.
+	folding      bool  // It allows clock.Step.Dropped.
 	// The next record gets a step of these kinds, unless it has one at this run count or later.
 	silenceAt, expireAt int64
 	lapses              []clock.Lapse // It gets a clock.Pause for those that it does not cover.
@@ -99,6 +100,7 @@ func resume(last clock.Record, t registry.Time, own reading) *judge {
 func (j *judge) adopt(version registry.Version, last clock.Record) {
 	j.strict = version >= registry.Journals || last.StrictFrom != 0
 	j.vouching = version >= registry.Vouching || last.VouchedFrom != 0
+	j.folding = version >= registry.Safeguards
 }
 
 func (j *judge) now() int64 { return j.run + j.offset }
@@ -312,7 +314,7 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 	j.Heard, j.Silent = next.Heard, j.silent()
 
 	add := func(kind clock.StepKind, offset int64) {
-		next.Steps = append(slices.Clip(next.Steps), clock.Step{Kind: kind, Run: next.Run, Heard: old.Heard, Offset: offset})
+		next.Add(clock.Step{Kind: kind, Run: next.Run, Heard: old.Heard, Offset: offset})
 	}
 	if j.silenceAt > old.Last(clock.Silence) {
 		j.silenceAt = min(j.silenceAt, next.Run)
@@ -327,6 +329,8 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 		}
 		if !j.vouching {
 			pause.Until, pause.After = 0, 0
+		} else if j.folding {
+			next.Fold()
 		}
 	}
 	if moved := old.Last(clock.Move); j.offset != old.Offset() {

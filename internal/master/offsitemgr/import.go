@@ -248,7 +248,7 @@ func (in *importer) convert(row *catalog.Row, p piece, table schema.Table) error
 
 	// The row's rules may have ended at any moment of the round, so only what had expired at its beginning is known to be gone.
 	record := &in.point.FirstTime
-	if row.Contents.Steps > len(record.Steps) { // It was committed later, and the time may have been set back in between.
+	if row.Contents.Steps > record.Count() { // It was committed later, and the time may have been set back in between.
 		record = &in.point.Time
 	} else {
 		row.Contents = row.Contents.Reach(record)
@@ -256,7 +256,7 @@ func (in *importer) convert(row *catalog.Row, p piece, table schema.Table) error
 	horizon := cmp.Or(row.Contents.Reached.Micros, record.Time())
 	if in.source.Origin == nil { // As for a backup: the cluster's time has gone on, and no clock that has been ahead since counts.
 		row.Contents = row.Contents.InBackup(horizon)
-		row.Contents.Steps = len(in.Time.Record().Steps)
+		row.Contents.Steps = in.Time.Record().Count()
 	}
 	if p.After < in.parts[p.part].Through {
 		row.Replay = catalog.Replay{Writer: ids.ImportedLog(in.source.Volume, p.part), After: p.After}

@@ -8,6 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 	"github.com/terntables/tern/internal/model/schema"
 )
@@ -36,4 +39,15 @@ func TestTheRecordsOfTablesAreBounded(t *testing.T) {
 		time.Sleep(recountAfter)
 		must(term.PutTable(ctx, large("t")))
 	})
+}
+
+// Each outage of all machines leaves two steps.
+func TestBugMovesFillTheRecordOfTheTime(t *testing.T) {
+	var r clock.Record
+	for i := range int64(20_000) {
+		r.Steps = append(r.Steps, clock.Step{Kind: clock.Move, Run: 18e14 + i, Heard: 18e14 + i, Offset: i * 1e10})
+	}
+	if err := kv.CheckSize(nil, putWatermark(Watermark{}, r)); err != nil {
+		testkit.KnownBug(t, 428)("after 10,000 outages the time cannot be published: %v", err)
+	}
 }

@@ -87,10 +87,10 @@ func (r *Registry) MirrorWatermark(ctx context.Context) (*Mirror[WatermarkPart],
 // putWatermark returns what replaces one publication by the next.
 func putWatermark(old Watermark, next clock.Record) []kv.Op {
 	run := storedRun{Micros: next.Run, Heard: next.Heard, Term: next.Term, WaitUntil: next.WaitUntil, StrictFrom: next.StrictFrom, VouchedFrom: next.VouchedFrom}
-	if len(next.Steps) == 0 { // With the first step, the leaps move to keyspace.StepsKey.
+	if next.Count() == 0 { // With the first step, the leaps move to keyspace.StepsKey.
 		run.Leaps = next.Leaps
 	}
-	if len(next.Steps) == len(old.Steps) {
+	if next.Count() == old.Count() {
 		return []kv.Op{put(keyspace.HorizonKey, run)}
 	}
 	return []kv.Op{put(keyspace.HorizonKey, run), put(keyspace.StepsKey, next.History)}

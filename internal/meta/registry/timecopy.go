@@ -25,7 +25,7 @@ type TimeCopy struct {
 // But one that is far ahead of a later leader or step was never published: its server had counted an outage, and the cluster has not.
 func (c TimeCopy) Supersedes(old TimeCopy) bool {
 	own, its := c.Record, old.Record
-	abandoned := its.Heard > own.Run+clock.MaxOffset.Microseconds() && (own.Term > its.Term || len(own.Steps) > len(its.Steps))
+	abandoned := its.Heard > own.Run+clock.MaxOffset.Microseconds() && (own.Term > its.Term || own.Count() > its.Count())
 	return c.Timeline != old.Timeline || abandoned || cmp.Or(cmp.Compare(own.Heard, its.Heard), cmp.Compare(own.Run, its.Run)) > 0
 }
 
@@ -35,9 +35,9 @@ func (c TimeCopy) with(other TimeCopy) TimeCopy {
 	switch {
 	case its.StrictFrom != own.StrictFrom || its.Term < own.Term || its.Heard < own.Heard:
 	case own.VouchedFrom != 0 && its.VouchedFrom != own.VouchedFrom:
-	case its.Run > own.Run && len(its.Steps) >= len(own.Steps) && slices.Equal(its.Steps[:len(own.Steps)], own.Steps):
+	case its.Run > own.Run && its.Extends(own.History):
 		return other
-	case its.Term == own.Term && len(its.Steps) <= len(own.Steps): // The copy was slow, and the record went out with less.
+	case its.Term == own.Term && its.Count() <= own.Count(): // The copy was slow, and the record went out with less.
 		c.Record.Heard, c.Time.Heard = min(its.Heard, own.Run), max(c.Time.Heard, other.Time.Heard)
 	}
 	return c
@@ -49,7 +49,7 @@ func (c TimeCopy) withAll(copies []TimeCopy) TimeCopy {
 	best := c
 	for _, other := range copies {
 		own, its := best.Record, c.with(other).Record
-		if its.Run > own.Run && its.Term >= own.Term && its.Heard >= own.Heard && len(its.Steps) >= len(own.Steps) {
+		if its.Run > own.Run && its.Term >= own.Term && its.Heard >= own.Heard && its.Count() >= own.Count() {
 			best = other
 		} else {
 			best = best.with(other)

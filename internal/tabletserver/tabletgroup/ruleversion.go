@@ -45,7 +45,7 @@ type floor struct {
 var noFloor atomic.Pointer[floor]
 
 func floorOf(c tablet.Contents, r *clock.Record) *floor {
-	f := &floor{steps: len(r.Steps), micros: math.MinInt64}
+	f := &floor{steps: r.Count(), micros: math.MinInt64}
 	if c = c.Reach(r); c.Ahead {
 		for _, age := range c.Families.AppendAges(nil) {
 			f.micros = max(f.micros, c.Reached.For(age)-age.Microseconds())
@@ -62,7 +62,7 @@ func floorOf(c tablet.Contents, r *clock.Record) *floor {
 // isBelowFloor reports whether a tablet must be rewound before it takes a cell with this timestamp. If so, it sees to that soon.
 // Most are never rewound: the cluster's horizon catches up, and no cell that is written meanwhile is that old.
 func (tg *Group) isBelowFloor(tab *tabletState, g *gate, r *clock.Record, timestamp int64) bool {
-	if f := g.floor.Load(); f != nil && f.steps == len(r.Steps) && timestamp >= f.micros {
+	if f := g.floor.Load(); f != nil && f.steps == r.Count() && timestamp >= f.micros {
 		return false
 	}
 	f := floorOf(tab.Data.Contents(), r)
