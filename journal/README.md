@@ -796,3 +796,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2410](2410-b410-pages-for-a-revoked-token.md) B410: a node that missed etcd showed its pages to a revoked token
 - [2389](2389-b389-pauses-filled-the-record-of-the-time.md) B389: pauses filled the record of the time
 - [2428](2428-b428-moves-fill-the-record-of-the-time.md) B428: moves fill the record of the time
+- [2390](2390-b390-a-stale-word-with-no-leader.md) B390: a stale word was believed though no master led

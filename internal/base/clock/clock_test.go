@@ -127,3 +127,19 @@ func TestAServerThatAPollSetsBackWaitsForThatLeadersRecord(t *testing.T) {
 		t.Error("timestamps still wait")
 	}
 }
+
+// B390. A leader's first record lands after etcd has had no quorum for a minute, and that leader is gone.
+func TestBugAStaleWordIsBelievedThoughNoMasterLeads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, term := polled(OrProcess(nil)), time.Now().UnixMicro()
+		time.Sleep(time.Minute)
+		f.Learn(Record{Run: term, Heard: term, Term: term}, 2)
+		time.Sleep(20 * time.Second)
+		f.Learn(Record{Run: term + 20*s, Heard: term, Term: term}, 3)
+		_, late := f.MayBeLate()
+		testkit.Equal(t, "after a server's record", late, time.Minute)
+		f.Learn(Record{Run: term + 20*s, Heard: term + 19*s, Term: term}, 4)
+		_, late = f.MayBeLate()
+		testkit.Equal(t, "after a leader's", late, 0)
+	})
+}
