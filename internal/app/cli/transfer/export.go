@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"slices"
@@ -80,7 +81,7 @@ func lockPartial(path string) (*os.File, error) { return lockFile(path+".partial
 
 // lockFile makes or opens a file that no other job of a kind can open until it is closed.
 func lockFile(path, kind string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
 	if err != nil {
 		return nil, err
 	}
@@ -127,8 +128,8 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if info, err := file.Stat(); err != nil || info.Size() < earlier.Bytes {
-		return cmp.Or(err, fmt.Errorf("%s is shorter than the earlier run left it: delete %s to start afresh", file.Name(), ex.ProgressFile))
+	if err := ex.checkPartial(file, earlier); err != nil {
+		return err
 	}
 	if err := errors.Join(file.Truncate(earlier.Bytes), ex.save(earlier)); err != nil {
 		return err
@@ -143,6 +144,29 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 		return err
 	}
 	return atomicfile.Rename(file.Name(), path)
+}
+
+// checkPartial refuses a file that does not begin with what an earlier run wrote. The progress of 0.1.0 has no checksum.
+func (ex *Export) checkPartial(file *os.File, earlier checkpoint) error {
+	var sum checksum
+	n, err := io.Copy(&sum, io.NewSectionReader(file, 0, earlier.Bytes))
+	switch {
+	case err != nil:
+		return err
+	case n < earlier.Bytes:
+		return fmt.Errorf("%s is shorter than the earlier run left it: delete %s to start afresh", file.Name(), ex.ProgressFile)
+	case earlier.CRC != 0 && earlier.CRC != uint32(sum):
+		return fmt.Errorf("%s is not what the earlier run wrote, as after another export to that name: delete %s to start afresh", file.Name(), ex.ProgressFile)
+	}
+	return nil
+}
+
+// checksum is the CRC-32 of what has been written to it.
+type checksum uint32
+
+func (c *checksum) Write(p []byte) (int, error) {
+	*c = checksum(crc32.Update(uint32(*c), crc32.IEEETable, p))
+	return len(p), nil
 }
 
 // cutAtTablets only spreads the work: the pieces hold the same keys whatever the tablets do.
@@ -167,9 +191,10 @@ func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left [
 	ex.Cells.Store(now.Cells)
 	ex.Tablets.Store(int64(len(left)))
 	write := func(p passage) error {
-		n, err := p.writeTo(out)
+		sum := checksum(now.CRC)
+		n, err := p.writeTo(io.MultiWriter(out, &sum))
 		if err == nil {
-			now.Bytes += n
+			now.Bytes, now.CRC = now.Bytes+n, uint32(sum)
 		}
 		return err
 	}

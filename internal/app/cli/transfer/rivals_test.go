@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/test/clustertest"
 )
 
@@ -179,4 +180,22 @@ func TestBugAnImportFallsBetweenThePutsAroundItWhateverItsClock(t *testing.T) {
 			}
 		})
 	}
+}
+
+// B420. The other export's progress is in another file, so its fresh start leaves the first's.
+func TestBugAnExportResumesNoFileThatAnotherHasWritten(t *testing.T) {
+	r := newRig(t)
+	ex, path := &Export{Job: r.job("t", CSV), Workers: 1}, filepath.Join(t.TempDir(), "out")
+	testkit.Check(t, r.client.Table("t").Apply(t.Context(), []byte("mine"), tern.Put("f", nil, 1, nil)))
+	var own strings.Builder
+	begun, err := ex.load(t.Context(), ex.fresh())
+	testkit.Check(t, err)
+	testkit.Check(t, ex.run(t.Context(), &own, begun, []*keys.Range{{}}, ex.save))
+	ex.Resume = true
+	testkit.Check(t, os.WriteFile(path+".partial", []byte(strings.Replace(own.String(), "mine", "another's", 1)), 0o600))
+	if err := ex.ToFile(t.Context(), path); !strings.Contains(fmt.Sprint(err), "not what the earlier run wrote") {
+		t.Fatalf("it gave %v", err)
+	}
+	testkit.Check(t, os.WriteFile(path+".partial", []byte(own.String()+"torn"), 0o600))
+	testkit.Check(t, ex.ToFile(t.Context(), path))
 }

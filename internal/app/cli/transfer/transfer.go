@@ -58,10 +58,10 @@ type checkpoint struct {
 	Job     string `json:"job"`               // What must be the same in the run that resumes.
 	TableID uint64 `json:"table_id,omitzero"` // The same, if it is there.
 	Bytes   int64  `json:"bytes"`             // Of text read or written.
+	CRC     uint32 `json:"crc,omitzero"`      // Of those bytes.
 	Cells   int64  `json:"cells"`
 
 	// Of an import.
-	CRC       uint32         `json:"crc,omitzero"`   // Of those bytes.
 	Drops     tern.DropMark  `json:"drops,omitzero"` // From before the first write.
 	BadLines  int64          `json:"bad_lines,omitzero"`
 	Expired   int64          `json:"expired,omitzero"`   // Of Cells.
