@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"sync"
@@ -20,14 +21,24 @@ const (
 	dialTimeout = 10 * time.Second
 )
 
-var (
-	errInflated  = errors.New("too much has been fetched already")
-	decompressor = kgo.DefaultDecompressor()
-)
+var errInflated = errors.New("too much has been fetched already")
+
+// boundedDecompressor returns the client's own, which can be had with a bound only from a client.
+func boundedDecompressor(maxBytes int) (kgo.Decompressor, error) {
+	idle, err := kgo.NewClient(kgo.MaxDecompressBatchBytes(maxBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer idle.Close()
+	return idle.OptValue(kgo.WithDecompressor).(kgo.Decompressor), nil
+}
 
 // inflater keeps a small fetch from swelling to gigabytes. When it refuses a batch, the
 // client keeps those before it, and fetches the partition again from there.
 type inflater struct {
+	bounded  kgo.Decompressor
+	maxBytes int // Of one batch, and apart from that of its records' overhead.
+
 	mu     sync.Mutex
 	credit int // In bytes.
 }
@@ -49,7 +60,22 @@ func (i *inflater) Decompress(batch []byte, codec kgo.CompressionCodecType) ([]b
 	if spent {
 		return nil, errInflated
 	}
-	return decompressor.Decompress(batch, codec)
+	records, err := i.bounded.Decompress(batch, codec)
+	if countRecords(records)*recordBytes > i.maxBytes {
+		return nil, kgo.ErrMaxDecompress
+	}
+	return records, err
+}
+
+// countRecords goes by the length with which each begins.
+func countRecords(records []byte) (count int) {
+	for ; ; count++ {
+		length, n := binary.Varint(records)
+		if n <= 0 || length <= 0 || length > int64(len(records)-n) {
+			return count
+		}
+		records = records[n+int(length):]
+	}
 }
 
 // OnFetchBatchRead implements [kgo.HookFetchBatchRead].

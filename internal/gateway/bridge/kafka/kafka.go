@@ -33,6 +33,8 @@ const (
 	fetchBytes = 4 << 20
 	// maxAnswerBytes lets through a message that is too large for a cell, so that the bridge can say which it is.
 	maxAnswerBytes = 128 << 20
+	// DefaultBatchMiB does the same for a compressed one.
+	DefaultBatchMiB = maxAnswerBytes >> 20
 	// closeGrace is for the last commit, and for leaving the group.
 	closeGrace = 3 * time.Second
 )
@@ -45,6 +47,8 @@ type Options struct {
 	// Layout and Letters are digests of the bridge's mapping and of its dead letters' table. They keep apart bridges
 	// that have one group by default, and would each get a part of the messages. For a group that was chosen they are empty.
 	Layout, Letters string
+	// MaxBatchMiB bounds a producer's batch once it is decompressed. Zero means DefaultBatchMiB.
+	MaxBatchMiB int
 
 	TLS                           *tls.Config
 	Username, Password, Mechanism string

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,8 +55,14 @@ func (s *Source) join() error {
 	if err != nil {
 		return err
 	}
+	maxBytes := cmp.Or(s.MaxBatchMiB, DefaultBatchMiB) << 20
+	bounded, err := boundedDecompressor(maxBytes)
+	if err != nil {
+		return fmt.Errorf("--max-batch-mib must be from 1 to 2047: %w", err)
+	}
 	life, stop := context.WithCancel(s.life)
 	m := &member{Source: s, stop: stop, committing: semaphore.NewWeighted(1), topicIDs: map[string]topicID{}, tenures: map[partition]*tenure{}}
+	m.inflater.bounded, m.inflater.maxBytes = bounded, maxBytes
 	m.fit, m.retire = context.WithCancelCause(life)
 	options = append(options, kgo.WithContext(life), kgo.WithDecompressor(&m.inflater), kgo.WithHooks(m, &m.inflater))
 	if s.Group != "" {
@@ -93,7 +100,10 @@ func (m *member) receive(ctx context.Context) (bridge.Batch, error) {
 			return bridge.Batch{}, err
 		}
 		for _, failure := range fetches.Errors() {
-			if isLasting(failure.Err) {
+			if large, ok := errors.AsType[*kgo.ErrDecompressTooLarge](failure.Err); ok {
+				return bridge.Batch{}, fmt.Errorf("the batch at offset %d of %s, partition %d, takes over %d MiB once it is decompressed. It stays with the broker: "+
+					"raise --max-batch-mib or, to skip it, move the group to offset %d", large.Offset, large.Topic, large.Partition, m.inflater.maxBytes>>20, large.NextOffset)
+			} else if isLasting(failure.Err) {
 				return bridge.Batch{}, fmt.Errorf("reading %s from Kafka: %w", strings.Join(m.Topics, ", "), failure.Err)
 			} else if !errors.Is(failure.Err, errInflated) {
 				m.errorLog.Do(func() {
