@@ -797,3 +797,17 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2389](2389-b389-pauses-filled-the-record-of-the-time.md) B389: pauses filled the record of the time
 - [2428](2428-b428-moves-fill-the-record-of-the-time.md) B428: moves fill the record of the time
 - [2390](2390-b390-a-stale-word-with-no-leader.md) B390: a stale word was believed though no master led
+- [2411](2411-b411-a-standby-wrote-drafts.md) B411: A standby wrote drafts whose corrections were late or lost
+- [2412](2412-b412-a-namesakes-filters.md) B412: A namesake's filters hid retained messages
+- [2413](2413-b413-a-namesake-ended-a-bridge.md) B413: A namesake at another broker ended a bridge whose broker was down
+- [2414](2414-b414-two-tables-one-session.md) B414: Bridges of two tables shared one session for ever
+- [2415](2415-b415-the-age-of-letters.md) B415: Dead letters expired too soon, or never
+- [2416](2416-b416-wholly-other-filters.md) B416: Wholly other filters stranded the queued messages
+- [2417](2417-b417-retained-messages-in-doubt.md) B417: Retained messages were dropped in silence, or put back
+- [2418](2418-b418-letters-and-clocks.md) B418: Letters were ordered by their bridges' clocks
+- [2419](2419-b419-one-batch-past-memory.md) B419: One compressed Kafka batch took a bridge past its memory
+- [2420](2420-b420-an-export-resumed-anothers-file.md) B420: An export resumed another's file
+- [2421](2421-b421-notes-fill-the-sessions-table.md) B421: Notes for an absent standby fill the table of sessions
+- [2425](2425-b425-offsets-without-a-topic-id.md) B425: An offset that names no topic is believed
+- [2426](2426-b426-an-equal-message-is-passed-over.md) B426: A new MQTT message that equals a written one is passed over
+- [2427](2427-b427-a-queue-older-than-the-trail.md) B427: A queue that is older than the trail undoes corrections

@@ -217,3 +217,13 @@ func TestABridgeRefusesWhatCannotWork(t *testing.T) {
 	b = r.bridge("%s", mosquitto.command())
 	b.until("the message is written", func() bool { return b.written() == 1 })
 }
+
+// A device may send the fields of one moment in several messages.
+func TestALaterMessageReplacesOnlyTheCellsThatItHas(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	b := r.bridge("%s", mosquitto.command())
+	testkit.Check(t, mosquitto.publisher()(t.Context(), reading("a", nine, `1,"fuel":40`), reading("a", nine, 2)))
+	b.until("both are written", func() bool { return b.written() == 2 })
+	testkit.Equal(t, "the cells", r.cells(), "a"+nineInKey+" fuel=40\na"+nineInKey+" v=2")
+}

@@ -149,3 +149,32 @@ func TestBugABridgeStartsThoughItsFirstBrokerIsSilent(t *testing.T) {
 	r.send(kafka.publish, "a", 1, "a")
 	b.until("it writes", func() bool { return b.written() == 1 })
 }
+
+// B419. Each batch is under Kafka's default limit of 1 MB.
+func TestBugABatchThatWouldSwellPastTheBridgesMemoryIsRefusedAndStays(t *testing.T) {
+	t.Parallel()
+	kafka, r := startKafka(t, kafkaOptions{}), newSmallRig(t)
+	producer := kafka.newClient(kgo.ProducerBatchCompression(kgo.ZstdCompression()), kgo.ManualFlushing(),
+		kgo.ProducerBatchMaxBytes(200<<20), kgo.BrokerMaxWriteBytes(256<<20))
+	r.send(kafka.publish, "before", 1, "x")
+	padded := append(reading("padded", nine, `"x"`).value, strings.Repeat(" ", 1<<20)...)
+	for range 140 {
+		producer.Produce(t.Context(), &kgo.Record{Value: padded}, nil)
+	}
+	testkit.Check(t, producer.Flush(t.Context()))
+	r.tern("%s --timeout 2m", kafka.command()).exits(1, "offset 1", "--max-batch-mib")
+	r.bridge("%s --max-batch-mib 150", kafka.command()).until("the batch is written", func() bool { return r.having("x") == 2 })
+}
+
+// B425. The offset is as 0.1.0 may have committed it for an earlier topic of the name.
+func TestBugAnOffsetThatNamesNoTopicIsBelieved(t *testing.T) {
+	t.Parallel()
+	kafka, r := startKafka(t, kafkaOptions{}), newSmallRig(t)
+	r.send(kafka.publish, "a", 3, "a")
+	late := kadm.Offsets{"fleet": {0: {Topic: "fleet", At: 2, LeaderEpoch: -1}}}
+	kafka.until("the offset is committed", func() bool { return kadm.NewClient(kafka.client).CommitAllOffsets(t.Context(), "g", late) == nil })
+	r.bridge("%s --group g", kafka.command()).until("all is committed", func() bool { return kafka.committed("g") == 3 })
+	if n := r.having("a"); n < 3 {
+		testkit.KnownBug(t, 425)("%d of 3 messages are written", n)
+	}
+}

@@ -56,7 +56,7 @@ func addBridge(cmd *cobra.Command) *bridgeFlags {
 func (f *bridgeFlags) parse(table string, filters []string) (bridge.Options, error) {
 	m, _, err := f.mappingFlags.parse()
 	o := bridge.Options{
-		Table: table, Mapping: m, DeadLetters: cmp.Or(f.deadLetters, table+"-dead-letters"), MaxBad: int(f.maxBad),
+		Table: table, Mapping: m, DeadLetters: cmp.Or(f.deadLetters, table+bridge.LettersSuffix), MaxBad: int(f.maxBad),
 		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	switch {

@@ -60,7 +60,9 @@ type Message struct {
 	Time      time.Time
 	Partition int32
 	Offset    int64
-	Tenure    *Tenure
+
+	// Tenure, if it is not nil, is that in which the message came.
+	Tenure *Tenure
 
 	// Retained says that MQTT's broker has kept the message from earlier, so that any other may be newer.
 	Retained bool
@@ -70,9 +72,10 @@ type Message struct {
 	Filtered bool
 
 	repeat bool // The session has had it before.
-	// The key and the timestamp of the dead letter that it was read from, if it was.
+	// The key, the timestamp and the reason of the dead letter that it was read from, if it was.
 	letter   []byte
 	setAside tern.Timestamp
+	reason   string
 }
 
 // Batch is some messages, in the order of their delivery.
@@ -127,7 +130,6 @@ type Bridge struct {
 	// Only the round under way uses these.
 	lanes      [lanes]lane
 	fences     fences
-	gathered   bool           // It has waited for further messages.
 	badRun     int            // How many of the last messages to be acknowledged were bad.
 	lastLetter tern.Timestamp // That of the latest dead letter.
 
@@ -167,6 +169,9 @@ func (b *Bridge) Run(ctx context.Context, from Subscription) error {
 	following, stop := context.WithCancel(ctx)
 	defer stop()
 	go b.followRule(following)
+	if b.DeadLetters == b.Table+LettersSuffix { // Any other may have letters of other tables.
+		go b.keepSweeping(following)
+	}
 	return b.pump(ctx, from, func(ctx context.Context, r round) error { return b.writeRound(ctx, from, r) })
 }
 
@@ -251,13 +256,7 @@ func (b *Bridge) settle(ctx context.Context, decoded <-chan *flight, write func(
 			r = append(r, <-decoded)
 		}
 		b.lag.await(first.received)
-		b.gathered = false
-		err := write(ctx, r)
-		if errors.Is(err, errGather) {
-			r, b.gathered = r.gather(decoded), true
-			err = write(ctx, r)
-		}
-		if err != nil {
+		if err := write(ctx, r); err != nil {
 			return err
 		}
 		for _, f := range r {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern"
@@ -14,8 +15,14 @@ import (
 	"github.com/terntables/tern/internal/model/cell"
 )
 
+// LettersSuffix follows a table's name in that of its dead letters, by default.
+const LettersSuffix = "-dead-letters"
+
 // A dead letter is a row with these columns. See docs/using/ingest.md.
 const letterFamily = "message"
+
+// writtenBefore begins the reasons of the letters that only --overwrite replays, since their readings may have been deleted.
+const writtenBefore = "it has been written before, and may have been corrected or deleted since: "
 
 var (
 	reasonColumn = []byte("reason")
@@ -65,14 +72,15 @@ func errOf[T any](_ T, err error) error { return err }
 
 // setAside makes a round's bad messages durable, unless they complete a run that is too long. It returns the run at the round's end.
 func (b *Bridge) setAside(ctx context.Context, r round) (badRun int, _ error) {
-	var letters tern.Batch
+	letters := b.newLetters()
 	badRun = b.badRun
 	for s := range r.slots {
 		m, why := s.message(), s.why[s.index]
 		switch {
 		case why == nil:
-			badRun = 0
-			continue
+			if badRun, why = 0, s.kept[s.index]; why == nil {
+				continue
+			}
 		case errors.Is(why, errLeft):
 			continue
 		case errors.Is(why, errExpired) || errors.Is(why, errUnwanted) || errors.Is(why, errOldQueue) || errors.Is(why, errTaken) || len(m.Value) == 0:
@@ -91,22 +99,48 @@ func (b *Bridge) setAside(ctx context.Context, r round) (badRun int, _ error) {
 			continue
 		}
 		b.badLog.Do(func() { b.Log.Warn("setting a message aside", "from", m.where(), "table", b.DeadLetters, "why", why) })
-		b.lastLetter = max(b.lastLetter+1, tern.At(time.Now()))
-		if addLetter(&letters, m, why, b.lastLetter); letters.Size() >= fullWriteBytes {
-			if err := b.writeAll(ctx, b.DeadLetters, &letters); err != nil {
-				return 0, err
-			}
-			letters.Reset()
+		if err := letters.add(ctx, letterKey(m), m, why); err != nil {
+			return 0, err
 		}
 	}
-	return badRun, b.writeAll(ctx, b.DeadLetters, &letters)
+	return badRun, letters.flush(ctx)
 }
 
-// addLetter keys a letter by the message alone, so that one which is delivered again overwrites itself. Its timestamp gives the order of arrival.
-func addLetter(letters *tern.Batch, m *Message, why error, arrived tern.Timestamp) {
+// letterKey goes by the message alone, so that one which is delivered again overwrites itself.
+func letterKey(m *Message) []byte {
+	hash := sha256.Sum256(slices.Concat([]byte(m.Topic), []byte{0}, m.Value))
+	return fmt.Appendf(nil, "%s#%x", m.where(), hash[:12])
+}
+
+// letters are some of one round, on their way to their table.
+type letters struct {
+	*Bridge
+	batch tern.Batch
+	now   tern.Timestamp // The cluster's, once it has been asked.
+}
+
+func (b *Bridge) newLetters() *letters { return &letters{Bridge: b} }
+
+func (l *letters) flush(ctx context.Context) error {
+	defer l.batch.Reset()
+	return l.writeAll(ctx, l.DeadLetters, &l.batch)
+}
+
+// add stamps a letter with the cluster's time, which gives the order of arrival across all bridges.
+func (l *letters) add(ctx context.Context, key []byte, m *Message, why error) error {
+	if l.now == 0 {
+		err := l.persist(ctx, func() (err error) {
+			l.now, err = l.Client.Time(ctx)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	l.lastLetter = max(l.lastLetter+1, l.now)
 	mutations := []tern.Mutation{tern.DeleteFamily(letterFamily)}
 	put := func(column, value []byte) {
-		mutations = append(mutations, tern.Put(letterFamily, column, arrived, value))
+		mutations = append(mutations, tern.Put(letterFamily, column, l.lastLetter, value))
 	}
 	put(reasonColumn, []byte(why.Error()))
 	put(topicColumn, []byte(m.Topic))
@@ -117,8 +151,10 @@ func addLetter(letters *tern.Batch, m *Message, why error, arrived tern.Timestam
 	if !m.Time.IsZero() {
 		put(timeColumn, formatTime(m.Time))
 	}
-	hash := sha256.Sum256(slices.Concat([]byte(m.Topic), []byte{0}, m.Value))
-	letters.Add(fmt.Appendf(nil, "%s#%x", m.where(), hash[:12]), mutations...)
+	if l.batch.Add(key, mutations...); l.batch.Size() < fullWriteBytes {
+		return nil
+	}
+	return l.flush(ctx)
 }
 
 // writeAll takes a batch that does no harm if it is applied again.
@@ -141,8 +177,8 @@ func messageOf(letter tern.Row) Message {
 	}
 	m := Message{Topic: string(get(topicColumn)), Value: get(valueColumn), Key: get(keyColumn), letter: letter.Key}
 	m.Time, _ = time.Parse(time.RFC3339, string(get(timeColumn))) // Zero if there is none.
-	m.Filtered = string(get(reasonColumn)) == errUnwanted.Error()
-	m.repeat = string(get(reasonColumn)) == errOldQueue.Error()
+	m.reason = string(get(reasonColumn))
+	m.Filtered, m.repeat = m.reason == errUnwanted.Error(), strings.HasPrefix(m.reason, writtenBefore)
 	// A person may have mended the value since.
 	topic := slices.IndexFunc(letter.Cells, func(c tern.Cell) bool { return slices.Equal(c.Qualifier, topicColumn) })
 	m.setAside = letter.Cells[max(topic, 0)].Timestamp

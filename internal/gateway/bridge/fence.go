@@ -22,7 +22,7 @@ const confirmEvery = 100 * time.Millisecond
 // ErrAgain says that another bridge has come between, so that the work must begin again.
 var ErrAgain = errors.New("another bridge has come between")
 
-// Tenure is a time for which a bridge has a partition. The messages that it holds at the end are left to its successor.
+// Tenure is a time for which a bridge has a partition or a session. The messages that it holds at the end are left to its successor.
 type Tenure struct{ ended atomic.Bool }
 
 // End must be called before the bridge lets the partition go, or as soon as it finds that it has lost it.

@@ -50,21 +50,41 @@ func (b *Bridge) putRows(ctx context.Context, r round) error {
 	})
 }
 
-// fillRow writes those cells of a message's row that the table lacks, as if it had come before all others.
-// It may be newer all the same, so it is bad if it differs from them, as far as the token may find out.
-func (b *Bridge) fillRow(ctx context.Context, s slot) error {
-	err := b.persist(ctx, func() error {
-		return b.Client.Table(b.Table).PutIfAbsent(ctx, s.row().Key, b.appendPuts(nil, s.row())...)
-	})
-	if err == nil {
-		if err = b.persist(ctx, func() error { return b.compare(ctx, s.row()) }); errors.Is(err, tern.ErrDenied) {
-			return nil
+var (
+	errUncompared = errors.New(writtenBefore + "it is retained, so it has replaced no cell, and the bridge's token may not read whether one differs. " +
+		"A replay deletes this letter if none does. Otherwise delete it, or replay with --overwrite")
+	errHadBefore = errors.New(writtenBefore + "it is retained, and an earlier session had its topic. Delete this letter, or replay with --overwrite")
+)
+
+// fillRow takes a retained message. Unless an earlier session has had it, it writes those of its cells that the table lacks, as if
+// it had come before all others. It may be newer all the same, so it leaves a letter unless the table is then seen to have it.
+func (b *Bridge) fillRow(ctx context.Context, s slot) (err error) {
+	had, whole := b.session.followsAnother(s.message().Topic), false
+	if !had {
+		err = b.persist(ctx, func() error {
+			return b.Client.Table(b.Table).PutIfAbsent(ctx, s.row().Key, b.appendPuts(nil, s.row())...)
+		})
+		if errors.Is(err, tern.ErrDenied) {
+			return err
 		}
 	}
-	if errors.Is(err, tern.ErrInvalid) {
-		s.why[s.index], err = err, nil
+	if err == nil {
+		err = b.persist(ctx, func() (err error) {
+			whole, err = b.compare(ctx, s.row())
+			return err
+		})
 	}
-	return err
+	switch denied := errors.Is(err, tern.ErrDenied); {
+	case errors.Is(err, tern.ErrInvalid):
+		s.why[s.index] = err
+	case err != nil && !denied:
+		return err
+	case had && !whole:
+		s.kept[s.index] = errHadBefore
+	case denied:
+		s.kept[s.index] = errUncompared
+	}
+	return nil
 }
 
 func (b *Bridge) appendPuts(puts []tern.Mutation, row *mapping.Row) []tern.Mutation {

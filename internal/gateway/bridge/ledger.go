@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -26,7 +27,7 @@ type account struct {
 	// ahead has, by a session's epoch, the hashes of the last messages to have been written, as far as that session has yet to reach them.
 	ahead   map[string][][]byte
 	written bool // By this round.
-	doubted bool // The session's notes are not of its own messages.
+	last    slot // The round's last message for the reading.
 }
 
 // pass reports whether a session's next message has been written. If not, it notes that for the peers that get it too.
@@ -66,13 +67,14 @@ func (s *Session) share(ctx context.Context, peers peers, r round, write func() 
 	var items []item
 	accounts := map[string]*account{}
 	for m := range r.slots {
-		if m.message().Retained || m.message().repeat { // The peers do not get these.
+		if m.message().Retained || m.message().repeat || errors.Is(m.why[m.index], errLeft) { // The peers do not get the first two.
 			continue
 		}
 		key, hash := s.hashes(m)
 		if accounts[key] == nil {
 			accounts[key] = &account{ahead: map[string][][]byte{}}
 		}
+		accounts[key].last = m
 		items = append(items, item{m, accounts[key], hash})
 	}
 	if err := s.bridge.persist(ctx, func() error { return s.load(ctx, accounts) }); err != nil {
@@ -81,33 +83,63 @@ func (s *Session) share(ctx context.Context, peers peers, r round, write func() 
 	for _, i := range items {
 		i.done[i.index] = i.account.pass(peers, i.message().Topic, i.hash)
 	}
-	// Notes that are left over are of later messages. Those follow in a backlog. Otherwise the session
-	// will never get them, and what it has got may be a new message with an old value.
-	for _, i := range items {
-		if a := i.account; len(items) < backlogMessages && (len(a.ahead[peers.own]) > 0 || a.doubted) {
-			if !s.bridge.gathered {
-				return errGather
+	// A new session has notes of messages from before it began, if a peer has since returned to a backlog. Its first message is none of those.
+	if s.opensAfterBacklog() {
+		stale := map[*account]bool{}
+		for _, i := range items {
+			if a := i.account; len(a.ahead[peers.own]) > 0 || stale[a] {
+				a.ahead[peers.own], stale[a] = nil, true
+				i.done[i.index] = a.pass(peers, i.message().Topic, i.hash)
 			}
-			a.ahead[peers.own], a.doubted = nil, true
-			i.done[i.index] = a.pass(peers, i.message().Topic, i.hash)
 		}
+		if len(stale) < len(accounts) {
+			s.endOpening()
+		}
+	} else if len(accounts) > 0 {
+		s.endOpening()
+	}
+	if err := s.keepDoubtful(ctx, peers.own, accounts); err != nil {
+		return err
 	}
 	before, after, used := changesTo(peers, accounts)
-	if err := s.bridge.writeAll(ctx, s.table, before); err != nil {
+	if err := s.writeAll(ctx, before); err != nil {
 		return err
 	}
 	if err := write(); err != nil {
 		return err
 	}
-	if err := s.bridge.writeAll(ctx, s.table, after); err != nil {
+	if err := s.writeAll(ctx, after); err != nil {
 		return err
 	}
 	if err := s.remember(ctx, r); err != nil {
 		return err
 	}
 	// Only now, since the trail must stand in for these notes if the messages come again. A failure must not repeat the round without them.
-	_ = s.bridge.writeAll(ctx, s.table, used)
+	_ = s.writeAll(ctx, used)
 	return nil
+}
+
+var errSuperseded = errors.New(writtenBefore + "another bridge has written it, and then a later message for its reading. " +
+	"This letter goes when that one comes here too. If it stays, delete it, or replay with --overwrite")
+
+// keepDoubtful keeps a letter of each message that is passed over while later ones are noted, until those have come.
+// If they never do, either the broker has lost them, or the message is a new one with an old value.
+func (s *Session) keepDoubtful(ctx context.Context, epoch string, accounts map[string]*account) error {
+	letters, column := s.bridge.newLetters(), epoch+"?"
+	for _, a := range accounts {
+		if key := slices.Concat(a.ahead[column]...); len(key) > 0 && !a.written {
+			letters.batch.Add(key, tern.DeleteFamily(letterFamily))
+		}
+		if delete(a.ahead, column); len(a.ahead[epoch]) == 0 || a.last.row().Key == nil {
+			continue
+		}
+		key := append(letterKey(a.last.message()), "#"+epoch...)
+		a.ahead[column] = [][]byte{key}
+		if err := letters.add(ctx, key, a.last.message(), errSuperseded); err != nil {
+			return err
+		}
+	}
+	return letters.flush(ctx)
 }
 
 // hashes returns the key of a message's account, and its hash there. A message with no row has an account of its own.

@@ -1,19 +1,39 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
+	"strings"
+	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
 )
 
-func limitsAge(r tern.Rule) bool { return r.Expired(0, math.MinInt64, 0) }
+// forever is the lifeOf a cell that no age limit ends.
+const forever = time.Duration(math.MaxInt64)
+
+// lifeOf returns how long a rule keeps a column's only version, as each of a letter's is.
+func lifeOf(r tern.Rule) time.Duration {
+	life := cmp.Or(r.MaxAge, forever)
+	for _, part := range r.Union {
+		life = min(life, lifeOf(part))
+	}
+	if len(r.Intersection) > 0 {
+		life = 0
+	}
+	for _, part := range r.Intersection {
+		life = max(life, lifeOf(part))
+	}
+	return life
+}
 
 // ruleForLetters has the readings' age limit. A letter's age counts from its arrival, so it outlasts the reading that it would have been.
 func ruleForLetters(readings tern.Rule) tern.Rule {
-	if limitsAge(readings) {
-		return readings
+	if life := lifeOf(readings); life != forever {
+		return tern.Rule{MaxAge: life}
 	}
 	return tern.Rule{MaxVersions: 1}
 }
@@ -28,7 +48,7 @@ func ruleOf(table tern.Schema, family string) tern.Rule {
 }
 
 func (b *Bridge) warnOfRules(letters, readings tern.Rule) {
-	if !letters.Equal(readings) && (limitsAge(letters) || limitsAge(readings)) {
+	if lifeOf(letters) != lifeOf(readings) {
 		b.Log.Warn("dead letters do not expire as the readings do: 'tern table alter' changes their rule",
 			"table", b.DeadLetters, "letters", letters, "readings", readings)
 	}
@@ -47,9 +67,47 @@ func (b *Bridge) followRule(ctx context.Context) {
 			continue
 		}
 		has, wants := ruleOf(letters, letterFamily), ruleForLetters(now)
-		follows := limitsAge(has) && has.Equal(known) && (!limitsAge(wants) || len(wants.ExpiresBeyond(has)) == 0)
+		follows := lifeOf(has) == lifeOf(known) && lifeOf(wants) > lifeOf(has)
 		if known = now; !follows || b.Client.AlterTable(ctx, b.DeadLetters, tern.SetRule(letterFamily, wants)) != nil {
 			b.warnOfRules(has, now)
 		}
 	}
+}
+
+// sweepEvery is how long a letter may outstay a long age limit, in a table that has none.
+const sweepEvery = time.Hour
+
+// keepSweeping ends with ctx, or if the token may not read the letters.
+func (b *Bridge) keepSweeping(ctx context.Context) {
+	for err := error(nil); err == nil && !errors.Is(b.sweep(ctx), tern.ErrDenied); { // The next makes up for any other failure.
+		err = backoff.Sleep(ctx, min(max(lifeOf(b.rule), signEvery), sweepEvery))
+	}
+}
+
+// sweep deletes the letters of expired readings that have outlived the age limit too, if their table has none.
+// To give it one would also delete the bad messages, which somebody may still mean to replay.
+func (b *Bridge) sweep(ctx context.Context) error {
+	letters, err := b.Client.DescribeTable(ctx, b.DeadLetters)
+	if err != nil || lifeOf(ruleOf(letters, letterFamily)) != forever {
+		return err
+	}
+	cutoffs, err := b.Client.ExpiredBefore(ctx, b.Table)
+	cutoff := cutoffs[b.family]
+	if err != nil || cutoff <= 0 {
+		return err
+	}
+	deletes := b.newLetters()
+	old := tern.Chain(tern.Column(letterFamily, reasonColumn), tern.Between(0, cutoff))
+	for letter, err := range b.Client.Table(b.DeadLetters).Scan(ctx, tern.All(), tern.Where(old), tern.Once()) {
+		if err == nil && strings.HasPrefix(string(letter.Cells[0].Value), errExpired.Error()) {
+			deletes.batch.Add(letter.Key, tern.DeleteFamily(letterFamily))
+		}
+		if err == nil && deletes.batch.Size() >= fullWriteBytes {
+			err = deletes.flush(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return deletes.flush(ctx)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -28,9 +29,10 @@ type entry struct {
 	Broker  string  `json:"broker"`
 	Mapping string  `json:"mapping"`
 	Filters filters `json:"filters"`
-	// Granted are the filters of the last subscription that the broker has confirmed, and Former all others that the session may have had.
-	Granted filters `json:"granted,omitempty"`
-	Former  filters `json:"former,omitempty"`
+	// Granted has, by epoch, the filters of the last subscription that the broker has confirmed.
+	Granted map[string]filters `json:"granted_in,omitempty"`
+	// Former are all but Filters that the session may have had.
+	Former filters `json:"former,omitempty"`
 	// Epochs are by the broker's address, since sessions at several may have one name. Each is random, and
 	// new whenever the broker begins the session anew. What is kept for the session goes by it.
 	Epochs map[string]string `json:"epochs"`
@@ -60,6 +62,29 @@ func (e entry) epochsWith(broker, begun string) map[string]string {
 	}
 	return epochs
 }
+
+// grantedWith returns Granted with other filters for one epoch, and without the epochs that have ended.
+func (e entry) grantedWith(epoch string, its filters) map[string]filters {
+	granted := map[string]filters{}
+	for _, other := range e.Epochs {
+		granted[other] = e.Granted[other]
+	}
+	granted[epoch] = its
+	return granted
+}
+
+// grantedAt returns the filters that an entry's broker has granted to any session of its mapping.
+func (r *record) grantedAt(own entry) (all filters) {
+	for _, e := range r.sessions {
+		if e.Mapping == own.Mapping {
+			all = append(all, e.Granted[e.Epochs[own.Broker]]...)
+		}
+	}
+	return all
+}
+
+// isHeldElsewhere reports whether the holder seems to be a namesake at another broker: it has another address, and another epoch.
+func (e entry) isHeldElsewhere(broker string) bool { return e.Epochs[e.Broker] != e.Epochs[broker] }
 
 // newEpoch has 60 random bits.
 func newEpoch() string { return rand.Text()[:12] }
@@ -111,9 +136,22 @@ func (s *Session) update(ctx context.Context, change func(*record) (map[string]e
 			return nil
 		}
 		if err != nil {
-			return fmt.Errorf("writing to table %s: %w", s.table, err)
+			return s.explain(fmt.Errorf("writing to table %s: %w", s.table, err))
 		}
 	}
+}
+
+func (s *Session) writeAll(ctx context.Context, batch *tern.Batch) error {
+	return s.explain(s.bridge.writeAll(ctx, s.table, batch))
+}
+
+// explain takes the outcome of a write to the table of sessions.
+func (s *Session) explain(err error) error {
+	if !errors.Is(err, tern.ErrPrecondition) {
+		return err
+	}
+	return fmt.Errorf("%w\nTable %s is full, as with notes for a standby that is away. The messages wait with the broker: "+
+		"raise its limit, and start or retire the standby", err, s.table)
 }
 
 func (s *Session) store(ctx context.Context, read *record, changed map[string]entry) (stored bool, _ error) {

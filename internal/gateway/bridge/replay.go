@@ -126,9 +126,11 @@ func (b *Bridge) replay(ctx context.Context, index []indexed, overwrite bool) er
 		}
 	}
 	r, readings := round(slices.Collect(b.flights(a))), map[reading][]slot{}
+	var repeats []slot
 	for s := range r.slots {
 		if s.message().repeat && !overwrite { // Its reading may have been deleted since.
-			s.why[s.index] = errOldQueue
+			s.why[s.index] = errors.New(s.message().reason)
+			repeats = append(repeats, s)
 		} else if s.isDue() {
 			readings[readingOf(s.row())] = append(readings[readingOf(s.row())], s)
 		}
@@ -146,10 +148,29 @@ func (b *Bridge) replay(ctx context.Context, index []indexed, overwrite bool) er
 		}
 		return nil
 	})
+	if err == nil {
+		err = parallel.Try(ctx, rowCalls, repeats, b.clearIfStored)
+	}
 	if err != nil {
 		return fmt.Errorf("replaying to table %s: %w", b.Table, err)
 	}
 	return b.settleLetters(ctx, r)
+}
+
+// clearIfStored lets a letter go if the table has all its cells.
+func (b *Bridge) clearIfStored(ctx context.Context, s slot) error {
+	if !s.isDue() {
+		return nil
+	}
+	return b.persist(ctx, func() error {
+		whole, err := b.compare(client.WithTable(ctx, b.tableID), s.row())
+		if errors.Is(err, errTaken) {
+			return nil
+		} else if whole && err == nil {
+			s.why[s.index] = nil
+		}
+		return err
+	})
 }
 
 // merge returns what the letters for one reading leave, if they are written in order.
@@ -180,22 +201,25 @@ func (b *Bridge) replayRow(ctx context.Context, row *mapping.Row, overwrite bool
 	if err := table.PutIfAbsent(ctx, row.Key, puts...); err != nil {
 		return err
 	}
-	return b.compare(ctx, row)
+	return errOf(b.compare(ctx, row))
 }
 
-// compare fails with errTaken if the table has another value for one of a row's cells.
-func (b *Bridge) compare(ctx context.Context, row *mapping.Row) error {
+// compare reports whether the table has all of a row's cells. It fails with errTaken if it has another value for one.
+func (b *Bridge) compare(ctx context.Context, row *mapping.Row) (whole bool, _ error) {
 	stored, err := b.Client.Table(b.Table).Get(ctx, row.Key, tern.Where(tern.Chain(tern.InFamily(b.family), tern.Between(row.Timestamp, row.Timestamp+1))))
 	values := map[string][]byte{}
 	for _, c := range stored.Cells {
 		values[string(c.Qualifier)] = c.Value
 	}
+	whole = true
 	for _, c := range row.Columns {
-		if value, found := values[string(c.Name)]; found && !bytes.Equal(value, c.Value) {
-			return errTaken
+		if value, found := values[string(c.Name)]; !found {
+			whole = false
+		} else if !bytes.Equal(value, c.Value) {
+			return false, errTaken
 		}
 	}
-	return err
+	return whole, err
 }
 
 // settleLetters deletes the letters that have been written, and gives the others their new reasons.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/client"
@@ -13,31 +12,6 @@ import (
 
 // round is the flights that are written together, in the order of their arrival.
 type round []*flight
-
-// A bridge that gets backlogMessages within gatherFor has a backlog.
-const (
-	backlogMessages = 2 * BatchMessages
-	gatherFor       = 250 * time.Millisecond
-)
-
-// errGather says that a round cannot be judged without the messages that follow it.
-var errGather = errors.New("the round needs the messages that follow it")
-
-// gather adds the flights that come soon, unless they amount to a backlog.
-func (r round) gather(decoded <-chan *flight) round {
-	for enough, messages := time.After(gatherFor), 0; messages < backlogMessages; {
-		select {
-		case f, more := <-decoded:
-			if !more {
-				return r
-			}
-			r, messages = append(r, f), messages+len(f.Messages)
-		case <-enough:
-			return r
-		}
-	}
-	return r
-}
 
 // slot is one message of a flight.
 type slot struct {

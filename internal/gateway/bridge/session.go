@@ -22,6 +22,9 @@ import (
 // signEvery is how often a bridge says in the record that it runs. It also bounds the calls that it can do without.
 const signEvery = 2 * time.Second
 
+// catchUpTime is left to a standby that returns, before its oldest notes expire.
+const catchUpTime = time.Hour
+
 // ErrReplaced ends a bridge that has a successor.
 var ErrReplaced = errors.New("another bridge has taken over the session: if both are to run, give each a --client-id of its own")
 
@@ -29,6 +32,7 @@ var ErrReplaced = errors.New("another bridge has taken over the session: if both
 type Connection interface {
 	// Answers reports whether the broker still had the connection at some time after the call began.
 	Answers(context.Context) bool
+	Close() error
 }
 
 // Session is a bridge's hold on an MQTT session. The broker gives a session to whoever asks last, and the loser may
@@ -36,10 +40,12 @@ type Connection interface {
 type Session struct {
 	Name string
 
-	bridge  *Bridge
-	table   string
-	own     entry // With what had been granted when the bridge started.
-	refusal error // See MayBegin.
+	bridge *Bridge
+	table  string
+	own    entry
+	had    filters // That the broker had granted the session when the bridge started.
+	// See MayTakeUp.
+	whyNotBegin, whyNotResume error
 
 	// judging is held while holder is compared with the record, or changed.
 	judging *semaphore.Weighted
@@ -50,6 +56,9 @@ type Session struct {
 	peers            peers      // As last read.
 	begun            string     // The epoch for the next claim, if the broker has begun the session anew.
 	turn             turn       // That of the round under way.
+	tenure, dialled  *Tenure    // The present one, and that of the latest attempt to connect.
+	inherited        filters    // That the broker had granted other sessions when this one first began.
+	opening          []string   // The peers' holders when it last began. Nil once the session is past its first messages.
 
 	// Only rounds use these.
 	patience time.Duration // With a peer's turn.
@@ -68,13 +77,13 @@ func (b *Bridge) OpenSession(ctx context.Context, broker, name string, chosen bo
 	} else if err != nil {
 		return nil, fmt.Errorf("preparing table %s: %w", table.Name, err)
 	}
-	s := &Session{Name: name, bridge: b, table: table.Name, judging: semaphore.NewWeighted(1), patience: leastPatience}
+	s := &Session{Name: name, bridge: b, table: table.Name, judging: semaphore.NewWeighted(1), patience: leastPatience, tenure: new(Tenure)}
 	r, err := s.read(ctx)
 	if err != nil {
 		return nil, err
 	}
 	old := r.sessions[name]
-	s.own = entry{Broker: broker, Mapping: b.Layout(), Granted: old.Granted}
+	s.own, s.had = entry{Broker: broker, Mapping: b.Layout()}, old.Granted[old.Epochs[broker]]
 	for _, topic := range b.Topics {
 		s.own.Filters = append(s.own.Filters, topic.Filter)
 	}
@@ -82,6 +91,8 @@ func (b *Bridge) OpenSession(ctx context.Context, broker, name string, chosen bo
 	s.own.Former = slices.DeleteFunc(slices.Concat(old.Former, old.Filters), func(f string) bool { return slices.Contains(s.own.Filters, f) })
 	if b.session = s; old.Holder == "" {
 		err = s.findAbandoned(ctx, r, chosen)
+	} else {
+		s.whyNotResume = s.checkAbsence(r)
 	}
 	return s, err
 }
@@ -94,13 +105,13 @@ func (s *Session) findAbandoned(ctx context.Context, before *record, chosen bool
 	})
 	for _, name := range slices.Sorted(maps.Keys(before.sessions)) {
 		e := before.sessions[name]
-		if chosen || e.Broker != s.own.Broker || !e.overlaps(s.own) || slices.Equal(e.Filters, s.own.Filters) {
+		if chosen || e.Mapping != s.own.Mapping || e.Epochs[s.own.Broker] == "" && !e.overlaps(s.own) || slices.Equal(e.Filters, s.own.Filters) {
 			continue
 		}
 		if now, err := later(); err != nil {
 			return err
 		} else if now.seen[name] == before.seen[name] {
-			s.refusal = fmt.Errorf("these topics would begin a new session, and leave behind what is queued in session %s, for %s, which has no bridge.\n"+
+			s.whyNotBegin = fmt.Errorf("these topics would begin a new session, and leave behind what is queued in session %s, for %s, which has no bridge.\n"+
 				"To go on with that one under the new topics, add --client-id %[1]s. For a further bridge, add --client-id %[3]s",
 				name, strings.Join(e.Filters, " and "), s.Name)
 			return nil
@@ -113,30 +124,77 @@ func (s *Session) findAbandoned(ctx context.Context, before *record, chosen bool
 	return nil
 }
 
-// MayBegin fails if the session must not be begun, should the broker not have it yet.
-func (s *Session) MayBegin() error { return s.refusal }
+// checkAbsence fails if the session's peers have run for so long without it that their notes for it have expired, or soon will.
+func (s *Session) checkAbsence(r *record) error {
+	for name, e := range r.sessions {
+		if name != s.Name && e.overlaps(s.own) && r.seen[name].Time().Sub(r.seen[s.Name].Time()) > wire.RecentFor-catchUpTime {
+			return fmt.Errorf("session %s has been away for too long to know what %s has written meanwhile, so its queue would undo later deletes and puts.\n"+
+				"If %[2]s has had all its messages, remove the session at the broker: mosquitto_sub -i %[1]s -t none -E\n"+
+				"To write them all again: tern delete %[3]s sessions session:%[1]s", s.Name, name, s.table)
+		}
+	}
+	return nil
+}
+
+// MayTakeUp fails if the bridge must not use the session that the broker has begun, or resumed.
+func (s *Session) MayTakeUp(resumed bool) error {
+	if resumed {
+		return s.whyNotResume
+	}
+	return s.whyNotBegin
+}
 
 // FormerFilters returns those that the session may still have at the broker, and must lose.
 func (s *Session) FormerFilters() []string { return s.own.Former }
 
 // HasNewFilters reports whether the bridge has a filter that the session did not have when it started.
 func (s *Session) HasNewFilters() bool {
-	return slices.ContainsFunc(s.own.Filters, func(f string) bool { return !slices.Contains(s.own.Granted, f) })
+	return slices.ContainsFunc(s.own.Filters, func(f string) bool { return !slices.Contains(s.had, f) })
 }
 
 // HasHad reports whether the session was subscribed to a topic when the bridge started.
-func (s *Session) HasHad(topic string) bool { return s.own.Granted.match(topic) }
+func (s *Session) HasHad(topic string) bool { return s.had.match(topic) }
+
+// followsAnother reports whether an earlier session was subscribed to a topic when this one, which may be nil, began.
+func (s *Session) followsAnother(topic string) bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.inherited.match(topic)
+}
+
+// Tenure returns that of the latest connection's messages.
+func (s *Session) Tenure() *Tenure {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.dialled
+}
+
+// startOver gives up the connection and all its messages, which is safe whether or not the holder is a successor. It needs s.judging.
+func (s *Session) startOver(holder string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.current.Close() // So none of them is acknowledged.
+	s.tenure.End()
+	s.tenure, s.holder, s.claimed = new(Tenure), holder, s.current
+}
 
 // Granted notes that the broker has confirmed the filters. If that fails, a later bridge only takes more retained messages.
 func (s *Session) Granted(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, signEvery)
 	defer cancel()
+	if s.claim(ctx) != nil { // That may change the epoch.
+		return
+	}
 	_ = s.update(ctx, func(r *record) (map[string]entry, error) {
 		e := r.sessions[s.Name]
-		if slices.Equal(e.Granted, e.Filters) || !slices.Equal(e.Filters, s.own.Filters) {
+		epoch := e.Epochs[s.own.Broker]
+		if slices.Equal(e.Granted[epoch], e.Filters) || !slices.Equal(e.Filters, s.own.Filters) {
 			return nil, nil
 		}
-		e.Granted = e.Filters
+		e.Granted = e.grantedWith(epoch, e.Filters)
 		return map[string]entry{s.Name: e}, nil
 	})
 }
@@ -150,6 +208,11 @@ func (s *Session) connections() (current, claimed Connection) {
 // BeforeConnecting fails if the bridge has a successor, from which it would take the session back.
 // A bridge that has been connected does not wait long for the cluster, since the broker may need its subscription again.
 func (s *Session) BeforeConnecting(ctx context.Context) error {
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.dialled = s.tenure
+	}()
 	if _, claimed := s.connections(); claimed == nil {
 		return errOf(s.check(ctx))
 	}
@@ -165,12 +228,17 @@ func (s *Session) BeforeConnecting(ctx context.Context) error {
 // The first is claimed at once, and fails with ErrAgain if another bridge has connected meanwhile. Later ones are claimed before they are needed.
 func (s *Session) Connected(ctx context.Context, c Connection, resumed bool) error {
 	s.mu.Lock()
-	first := s.claimed == nil
-	if s.current = c; !resumed {
+	first, givenUp := s.claimed == nil, s.dialled.hasEnded()
+	if !givenUp {
+		s.current = c
+	}
+	if !resumed {
 		s.begun = newEpoch()
 	}
 	s.mu.Unlock()
-	if !first {
+	if givenUp {
+		return ErrAgain
+	} else if !first {
 		return nil
 	}
 	if err := s.claim(ctx); !errors.Is(err, ErrReplaced) {
@@ -190,28 +258,42 @@ func (s *Session) claim(ctx context.Context) error {
 	}
 	defer s.judging.Release(1)
 	s.mu.Lock()
-	current, begun := s.current, s.begun
+	current, begun, first := s.current, s.begun, s.claimed == nil
 	s.mu.Unlock()
-	holder, found := rand.Text(), peers{}
+	holder, before, after := rand.Text(), new(record), new(record)
 	err := s.update(ctx, func(r *record) (map[string]entry, error) {
 		old, e := r.sessions[s.Name], s.own
-		if found = s.peersIn(r); old.Holder == holder {
+		if after = r; old.Holder == holder {
 			return nil, nil
 		} else if old.Holder != s.holder {
 			return nil, ErrReplaced
 		}
-		e.Epochs = old.epochsWith(e.Broker, begun)
-		e.Holder, e.Granted = holder, slices.DeleteFunc(old.Granted, func(f string) bool { return !slices.Contains(e.Filters, f) })
+		e.Holder, e.Epochs, e.Granted = holder, old.epochsWith(e.Broker, begun), old.Granted
+		epoch := e.Epochs[e.Broker]
+		e.Granted = e.grantedWith(epoch, slices.DeleteFunc(old.Granted[epoch], func(f string) bool { return !slices.Contains(e.Filters, f) }))
+		before.sessions = maps.Clone(r.sessions)
+		r.sessions[s.Name] = e
 		return map[string]entry{s.Name: e}, nil
 	})
-	if err == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.holder, s.claimed, s.peers = holder, current, found; s.begun == begun {
-			s.begun = ""
-		}
+	if e := after.sessions[s.Name]; errors.Is(err, ErrReplaced) && !first && e.isHeldElsewhere(s.own.Broker) {
+		s.startOver(e.Holder)
+		return nil
+	} else if err != nil {
+		return err
 	}
-	return err
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.holder, s.claimed, s.peers, s.opening = holder, current, s.peersIn(after), nil; begun != "" {
+		s.opening = s.peersHolders(before)
+	}
+	// Not if the broker has lost the session. It has then lost what it retained too, and any such message is new.
+	if begun != "" && before.sessions[s.Name].Epochs[s.own.Broker] == "" {
+		s.inherited = before.grantedAt(s.own)
+	}
+	if s.begun == begun {
+		s.begun = ""
+	}
+	return nil
 }
 
 // check reads the record, and fails with ErrReplaced if that may name a successor.
@@ -227,7 +309,10 @@ func (s *Session) check(ctx context.Context) (*record, error) {
 	holder := r.sessions[s.Name].Holder
 	// If the connection has outlasted another's claim, that was for a session of the same name at another broker.
 	if _, claimed := s.connections(); holder != s.holder && claimed != nil && !claimed.Answers(ctx) {
-		return nil, cmp.Or(ctx.Err(), ErrReplaced)
+		if ctx.Err() != nil || !r.sessions[s.Name].isHeldElsewhere(s.own.Broker) {
+			return nil, cmp.Or(ctx.Err(), ErrReplaced)
+		}
+		s.startOver(holder)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -23,8 +23,7 @@ import (
 // trailRows is how many are kept, one for each minute that had messages. By default mosquitto saves its queues every 30.
 const trailRows = 40
 
-var errOldQueue = errors.New("it has been written before, and may have been corrected or deleted since: " +
-	"the broker seems to have returned with an old queue. Delete this letter, or replay with --overwrite")
+var errOldQueue = errors.New(writtenBefore + "the broker seems to have returned with an old queue. Delete this letter, or replay with --overwrite")
 
 // Delivery is what MQTT says about one sending of a message.
 type Delivery struct {
@@ -82,7 +81,7 @@ func (s *Session) recall(ctx context.Context, r round) error {
 	}
 	for slot := range r.slots {
 		m := slot.message()
-		if s.trail.retracing = s.trail.retracing || m.Delivery.Resumes; m.Delivery.PacketID == 0 {
+		if s.trail.retracing = s.trail.retracing || m.Delivery.Resumes; m.Delivery.PacketID == 0 || m.Tenure.hasEnded() {
 			continue
 		}
 		s.trail.retracing = s.trail.retracing && had[m.footprint()]
@@ -126,7 +125,7 @@ func (s *Session) search(ctx context.Context, had map[uint64]bool) error {
 func (s *Session) remember(ctx context.Context, r round) error {
 	var footprints []byte
 	for slot := range r.slots {
-		if m := slot.message(); m.Delivery.PacketID != 0 && !m.repeat {
+		if m := slot.message(); m.Delivery.PacketID != 0 && !m.repeat && !errors.Is(slot.why[slot.index], errLeft) {
 			footprints = binary.BigEndian.AppendUint64(footprints, m.footprint())
 		}
 	}
@@ -139,7 +138,7 @@ func (s *Session) remember(ctx context.Context, r round) error {
 		s.trim(ctx, &changes)
 	}
 	changes.Put([]byte(s.trail.row), wire.RecentFamily, binary.BigEndian.AppendUint64(nil, rand.Uint64()), tern.ServerTime, footprints)
-	return s.bridge.writeAll(ctx, s.table, &changes)
+	return s.writeAll(ctx, &changes)
 }
 
 // trim adds the deletions of the trail's oldest rows. If it cannot read them, the next makes up for it.

@@ -13,13 +13,13 @@ const (
 	RecentFamily  = "recent"
 )
 
-// recentFor is how long a session's peers keep notes for it after its bridge has stopped.
-const recentFor = 7 * 24 * time.Hour
+// RecentFor is how long a session's peers keep notes for it after its bridge has stopped.
+const RecentFor = 7 * 24 * time.Hour
 
 // SessionsTable defines that table. It has the size limit of the one that it belongs to, since any writer of that may fill it.
 func SessionsTable(of string, maxBytes int64) *CreateTableRequest {
 	return &CreateTableRequest{Name: of + access.SessionsSuffix, MaxBytes: maxBytes, Families: []schema.Change{
 		{Op: schema.Create, Family: SessionFamily, Rule: schema.Rule{MaxVersions: 1}},
-		{Op: schema.Create, Family: RecentFamily, Rule: schema.Rule{Union: []schema.Rule{{MaxVersions: 1}, {MaxAge: recentFor}}}},
+		{Op: schema.Create, Family: RecentFamily, Rule: schema.Rule{Union: []schema.Rule{{MaxVersions: 1}, {MaxAge: RecentFor}}}},
 	}}
 }

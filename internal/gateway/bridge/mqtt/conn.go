@@ -158,7 +158,12 @@ func (s *Source) serve(ctx context.Context) error {
 	} else if s.Session != nil {
 		s.Log.Info("connected to the MQTT broker", "client_id", s.Name, "new_session", !resumed)
 	}
-	return s.read(ctx, c, resumed)
+	began := time.Now()
+	err = s.read(ctx, c, resumed)
+	if _, hopeless := errors.AsType[lasting](err); !hopeless && resumed && time.Since(began) < briefly {
+		return cutShort{err}
+	}
+	return err
 }
 
 // greet asks the broker for the session.
@@ -202,9 +207,11 @@ func (s *Source) greet(c *conn) (resumed bool, _ error) {
 
 // takeUp tells the cluster that the broker has given the session to a connection.
 func (s *Source) takeUp(ctx context.Context, c *conn, resumed bool) error {
-	if err := s.MayBegin(); err != nil && !resumed && !s.wasSubscribed {
-		c.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}}) // That ends the session.
-		_, _ = io.Copy(io.Discard, c.in)
+	if err := s.MayTakeUp(resumed); err != nil && !s.wasSubscribed {
+		if !resumed {
+			c.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}}) // That ends the session.
+			_, _ = io.Copy(io.Discard, c.in)
+		}
 		return lasting{err}
 	}
 	err := s.inCluster(func() error { return s.Connected(ctx, c, resumed) })
@@ -239,6 +246,10 @@ func (s *Source) isRepeat(c *conn, p *packets.Publish) bool {
 func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 	var messages []bridge.Message
 	var acks []byte
+	var tenure *bridge.Tenure
+	if s.Session != nil {
+		tenure = s.Tenure()
+	}
 	for size := 0; ; {
 		packet, err := packets.ReadPacket(c.in)
 		if errors.Is(err, io.EOF) {
@@ -250,7 +261,7 @@ func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 		case *packets.Publish:
 			s.noteSubscribed() // Those that were queued come before the answer to the subscription.
 			if !s.isRepeat(c, p) {
-				m := bridge.Message{Topic: p.Topic, Value: p.Payload, Retained: p.Retain, Filtered: true}
+				m := bridge.Message{Topic: p.Topic, Value: p.Payload, Retained: p.Retain, Filtered: true, Tenure: tenure}
 				m.Delivery = bridge.Delivery{PacketID: c.numbers.distinct(p.PacketID), Resent: p.Duplicate, Resumes: resumed}
 				messages, size, resumed = append(messages, m), size+len(p.Payload), false
 			}

@@ -24,6 +24,10 @@ import (
 
 const (
 	reconnectAfter = 500 * time.Millisecond
+	// A rival that writes to another table is in no record of this bridge's, and mosquitto names no reason when it closes a connection.
+	// So a bridge gives way once it has resumed its session maxCutShort times in a row, and kept it only briefly.
+	briefly     = 4 * reconnectAfter
+	maxCutShort = 5
 	// closeGrace is for the broker to take the last acknowledgements.
 	closeGrace = time.Second
 )
@@ -61,6 +65,9 @@ type Source struct {
 // lasting is a failure that only a person can mend.
 type lasting struct{ error }
 
+// cutShort ends a connection that had resumed the session, and lasted only briefly.
+type cutShort struct{ error }
+
 // Open returns once the broker has taken the session.
 func Open(ctx context.Context, o Options) (*Source, error) {
 	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -96,10 +103,15 @@ func (s *Source) inCluster(call func() error) error {
 
 func (s *Source) stayConnected(ctx context.Context) {
 	defer close(s.done)
-	for ctx.Err() == nil {
+	for inARow := 0; ctx.Err() == nil; {
 		s.err = s.serve(ctx)
 		if s.up.Store(false); ctx.Err() != nil {
 			break
+		}
+		if _, brief := errors.AsType[cutShort](s.err); !brief {
+			inARow = 0
+		} else if inARow++; inARow == maxCutShort {
+			s.err = lasting{fmt.Errorf("%d connections in a row ended at once (%w), as when %w", inARow, s.err, bridge.ErrReplaced)}
 		}
 		s.lastFailure.Store(new(s.err))
 		if _, hopeless := errors.AsType[lasting](s.err); hopeless {

@@ -1,0 +1,23 @@
+# B426: A new MQTT message that equals a written one is passed over
+
+## How it showed
+
+The fixes of B225 and B325 recorded it as left.
+
+## Cause
+
+MQTT gives a message no identity or time, only a topic, a value, and a packet ID that is the session's own and is used again.
+
+## Fix
+
+None is possible. A bridge writes a message, a user deletes the row, and the standby then gets those bytes. In one history it is the standby's late copy, and must not be written.
+In another the first was from before the standby's session, the device has sent it again, and it must be. Both bridges get the same packets in both.
+The other bridge gets the new message too, and writes it when it returns.
+
+## Test
+
+`ingest.TestBugAStandbyPassesOverANewMessageThatEqualsANotedOne`, which is expected to fail.
+
+## Cost
+
+None.

@@ -1,0 +1,23 @@
+# B427: A queue that is older than the trail undoes corrections
+
+## How it showed
+
+The fix of B325 recorded it as left.
+
+## Cause
+
+The trail has 40 minutes of work, and knows a message only by its packet ID and contents.
+
+## Fix
+
+None yet. A longer trail only moves the limit, and is read whole at each connection: a week of 1,000 messages a second is 4.8 GB.
+At a broker that uses packet IDs again at once, none is possible: an old queue's draft and a draft that is sent anew are the same packet.
+The same holds for a new standby's first messages, where `ingest.TestANewStandbyWritesAValueThatReturns` has the other history.
+
+## Test
+
+`ingest.TestBugAQueueThatIsOlderThanTheTrailUndoesCorrections`, which is expected to fail.
+
+## Cost
+
+None.
