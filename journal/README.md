@@ -811,3 +811,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2425](2425-b425-offsets-without-a-topic-id.md) B425: An offset that names no topic is believed
 - [2426](2426-b426-an-equal-message-is-passed-over.md) B426: A new MQTT message that equals a written one is passed over
 - [2427](2427-b427-a-queue-older-than-the-trail.md) B427: A queue that is older than the trail undoes corrections
+- [2282](2282-b282-http-writes-failed-through-proxies.md) B282: HTTP writes failed through balancers and some proxies
+- [2283](2283-b283-uploads-cut-each-other-off.md) B283: steady HTTP uploads cut each other off
+- [2284](2284-b284-http-writers-stalled.md) B284: HTTP writers of the same rows stalled for seconds
+- [2429](2429-b429-one-token-held-all-http-room.md) B429: one token could hold all the room for large HTTP bodies

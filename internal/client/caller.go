@@ -37,12 +37,25 @@ func WithCaller(ctx context.Context, asked time.Time, callerWaits func(context.C
 	return WithSender(ctx, rand.Uint64()|1, asked, callerWaits)
 }
 
+// WithLoneCaller is WithCaller for a caller that can be asked only a few times. Its writes share no
+// call, which would have to be made again, with a new question, whenever another caller is slow to answer.
+func WithLoneCaller(ctx context.Context, asked time.Time, callerWaits func(context.Context) error) context.Context {
+	ctx = WithCaller(ctx, asked, callerWaits)
+	callerOf(ctx).alone.Store(true)
+	return ctx
+}
+
 // WithSender is WithCaller for a caller that has one context after another.
 // They have the same random sender, so that its own writes do not refuse its later ones.
 func WithSender(ctx context.Context, sender uint64, asked time.Time, callerWaits func(context.Context) error) context.Context {
 	c := &caller{ctx: ctx, waits: callerWaits, id: sender, came: asked, asked: asked, answered: time.Now()}
 	return context.WithValue(ctx, callerKey{}, c)
 }
+
+type urgentKey struct{}
+
+// Urgent tells a callerWaits whether a call that is about to be sent, or a place at a server, is waiting for the answer.
+func Urgent(ctx context.Context) bool { return ctx.Value(urgentKey{}) != nil }
 
 // callerOf returns nil unless ctx is from WithCaller.
 func callerOf(ctx context.Context) *caller {
@@ -152,7 +165,7 @@ func (b callerSet) waitedSince(since time.Time) (time.Time, error) {
 			limit += 2 * answered.Sub(asked)
 		}
 		asking.Go(func() {
-			ctx, cancel := context.WithTimeout(c.ctx, limit)
+			ctx, cancel := context.WithTimeout(context.WithValue(c.ctx, urgentKey{}, true), limit)
 			defer cancel()
 			if c.ask(ctx) != nil {
 				c.alone.Store(true)

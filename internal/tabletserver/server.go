@@ -83,6 +83,8 @@ type Config struct {
 	// HandedOver, if not nil, is called when a server that was told to stop is about to give up its lease.
 	// The gateway can send no change after that, so it finishes its calls first.
 	HandedOver func()
+	// Extend, if not nil, adds the calls that gateways make to each other. It is given a way to list the servers' addresses.
+	Extend func(calls *rpc.Server, servers func() []string)
 }
 
 // server is what outlives an incarnation.
@@ -164,6 +166,9 @@ func Run(ctx context.Context, c Config) error {
 	s.handleCatalog(&calls)
 	s.handleControl(&calls)
 	control.HandleRevoke(&calls, c.Keyring)
+	if c.Extend != nil {
+		c.Extend(&calls, s.serverAddrs)
+	}
 	s.export(&calls)
 	running.Go(func() { calls.Serve(life, c.Listener) })
 
@@ -179,6 +184,13 @@ func Run(ctx context.Context, c Config) error {
 		}
 		s.Log.Warn("joining the cluster again", "event", "server", "why", err)
 	}
+}
+
+func (s *server) serverAddrs() (addrs []string) {
+	for _, server := range s.roster.All() {
+		addrs = append(addrs, server.Addr)
+	}
+	return addrs
 }
 
 // etcdsHeadStart is how long etcd has to tell of a caller's timeline, before the storage nodes are asked too.

@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/terntables/tern/internal/app/httpapi"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
@@ -29,12 +28,19 @@ func (trueClock) Cutoff(age time.Duration) int64 { return time.Now().Add(-age).U
 
 // serveHTTP starts the HTTP API on so many hosts. The result writes notes over round trips of 50 ms, and gives each connection to the next host.
 func (st *stage) serveHTTP(hosts int, keepAlive bool) (post func(body io.Reader) (status int, text string)) {
+	var peerAddrs []string
 	for i := range hosts {
 		process, mux := st.NewHost(fmt.Sprint("web-", i)).Start(), http.NewServeMux()
 		pool := rpc.NewPool(process)
 		deputy := client.New(pool, []string{st.master.Name})
 		timed := metrics.NewCalls(prometheus.NewRegistry(), "http")
-		httpapi.Mount(st.ctx, mux, func(*http.Request) (*client.Client, error) { return deputy, nil }, trueClock{}, timed)
+		peers, calls := &httpapi.Peers{Addr: fmt.Sprint("peer-", i), Pool: pool}, new(rpc.Server)
+		peerAddrs = append(peerAddrs, peers.Addr)
+		peers.Serve(calls, func() []string { return peerAddrs })
+		port, err := st.NewHost(peers.Addr).Start().Listen("") // A host has only one.
+		st.must(err)
+		go calls.Serve(st.ctx, port)
+		httpapi.Mount(st.ctx, mux, func(*http.Request) (*client.Client, error) { return deputy, nil }, trueClock{}, timed)(peers)
 		listener, err := process.Listen("")
 		st.must(err)
 		server := &http.Server{Handler: mux, ReadHeaderTimeout: serviceLimit}
@@ -78,9 +84,7 @@ func noteLine(row int, value string) string {
 func TestBugAnHTTPWriteFailsThroughABalancer(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		status, text := st.serveHTTP(3, false)(strings.NewReader(noteLine(0, "value")))
-		if status == http.StatusBadGateway && strings.Contains(text, "waiting for no such write") {
-			testkit.KnownBug(t, 282)("the write got %s", text)
-		} else if status != http.StatusOK {
+		if status != http.StatusOK {
 			st.t.Errorf("the write got %d %s", status, text)
 		}
 	})
@@ -101,9 +105,7 @@ func TestBugSteadyUploadsCutEachOtherOff(t *testing.T) {
 		for i := range 4 {
 			uploads.Go(func() {
 				status, text := post(steadyBody{strings.NewReader(noteLine(i, strings.Repeat("v", 500_000)))})
-				if status == 0 && !strings.Contains(text, "deadline") || strings.Contains(text, "the body broke off") {
-					testkit.KnownBug(t, 283)("upload %d was cut off: %s", i, text)
-				} else if status != http.StatusOK {
+				if status != http.StatusOK {
 					st.t.Errorf("upload %d got %d %s", i, status, text)
 				}
 			})
@@ -131,18 +133,17 @@ func TestBugHTTPWritersOfTheSameRowsStall(t *testing.T) {
 					}
 					began := time.Now()
 					status, text := post(strings.NewReader(body.String()))
-					stalled := time.Since(began) > time.Second
-					if stalled {
+					if time.Since(began) > time.Second {
 						stalls.Add(1)
 					}
-					if outOfRedirects := stalled && status == http.StatusServiceUnavailable; status != http.StatusOK && !outOfRedirects {
+					if status != http.StatusOK {
 						st.t.Errorf("a write got %d %s", status, text)
 					}
 				}
 			})
 		}
 		if writers.Wait(); stalls.Load() > 0 {
-			testkit.KnownBug(t, 284)("%d of 120 writes took over a second", stalls.Load())
+			st.t.Errorf("%d of 120 writes took over a second", stalls.Load())
 		}
 	})
 }

@@ -70,7 +70,9 @@ func (a *answer) send(n int) error {
 		a.to.Header().Set("Content-Type", a.contentType)
 		a.begun = true
 	}
-	err := a.call.transfer(a.to, n, func() error {
+	a.call.caller.Await(n)
+	defer a.call.caller.Expect(fairWait, n)
+	err := a.call.transfer(http.NewResponseController(a.to).SetWriteDeadline, func() error {
 		for rest := a.text[:n]; len(rest) > 0; {
 			sent, err := a.to.Write(a.nextWrite(rest))
 			if err = cmp.Or(err, http.NewResponseController(a.to).Flush()); err != nil {

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/budget"
@@ -20,6 +21,7 @@ import (
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc/access"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // maxBodyBytes is the most that one request may write.
@@ -31,8 +33,6 @@ const (
 	maxReads = 192
 	// maxWrites leaves some of the address's connections to its other pages.
 	maxWrites = 256
-	// maxRequestBytes bounds the bodies, from before they are read until they are answered. Parsed, they take a few times as much.
-	maxRequestBytes = 2 * maxBodyBytes
 	// maxChargedBytes bounds what reads hold of large rows and answers: see package charge.
 	maxChargedBytes = 128 << 20
 )
@@ -61,18 +61,20 @@ type api struct {
 	clock     Clock
 	timed     *metrics.Calls
 
-	reads, writes    *places
-	requests, memory *budget.Budget
+	reads, writes *room
+	bodies        bodies
+	memory        *budget.Budget
 
-	questions sync.Map // From secret to the *question that has been sent.
+	questions sync.Map              // From secret to the *question that has been sent.
+	peers     atomic.Pointer[Peers] // Nil until it has joined them.
 }
 
-// Mount adds the API, whose writes end with ctx.
-func Mount(ctx context.Context, mux Mux, clientFor ClientFor, clock Clock, timed *metrics.Calls) {
+// Mount adds the API, whose writes end with ctx. Until join is called, a caller must follow a redirect to the server that sent it.
+func Mount(ctx context.Context, mux Mux, clientFor ClientFor, clock Clock, timed *metrics.Calls) (join func(*Peers)) {
 	a := &api{
 		life: ctx, clientFor: clientFor, clock: clock, timed: timed,
 		reads: newPlaces("reads", maxReads, budget.MaxWait), writes: newPlaces("writes", maxWrites, maxWriteWait),
-		requests: budget.New("large requests", maxRequestBytes), memory: budget.New("reads of large rows", maxChargedBytes),
+		bodies: newBodies(), memory: budget.New("reads of large rows", maxChargedBytes),
 	}
 	mux.Handle("GET /v1/openapi.yaml", a.handler("openapi", serveOpenAPI))
 	mux.Handle("GET /v1/tables/{table}/rows", a.handler("rows", a.reading(readRows)))
@@ -83,6 +85,7 @@ func Mount(ctx context.Context, mux Mux, clientFor ClientFor, clock Clock, timed
 	mux.Handle("POST /v1/tables/{table}/rows", a.handler("write", a.beginWrite))
 	mux.Handle("GET "+confirmPath+"{secret}", a.handler("confirm", a.confirmWrite))
 	mux.Handle("POST "+confirmPath+"{secret}", a.handler("confirm", a.confirmWrite)) // As curl -X POST -L asks.
+	return a.join
 }
 
 func serveOpenAPI(w http.ResponseWriter, _ *http.Request) error {
@@ -113,7 +116,7 @@ func (a *api) handler(name string, serve page) http.Handler {
 		if _, begun := errors.AsType[brokenOff](err); begun {
 			panic(http.ErrAbortHandler) // The connection is closed with no last chunk.
 		}
-		sendProblem(w, err)
+		send(w, answerOf(err))
 	})
 }
 
@@ -163,19 +166,33 @@ func problemOf(err error) problem {
 	return p
 }
 
-func sendProblem(w http.ResponseWriter, err error) {
+// answerOf returns the answer that tells of an error.
+func answerOf(err error) *wire.HTTPAnswer {
+	answer := jsonAnswer(verdictOf(err).status, problemOf(err))
 	if errs.KindOf(err).Retryable() {
-		w.Header().Set("Retry-After", strconv.Itoa(1+int(errs.From(err).RetryAfter.Seconds())))
+		answer.RetryAfter = 1 + int(errs.From(err).RetryAfter.Seconds())
 	}
-	sendJSON(w, verdictOf(err).status, problemOf(err))
+	return answer
 }
 
-func sendJSON(w http.ResponseWriter, status int, value any) {
+func jsonAnswer(status int, value any) *wire.HTTPAnswer {
 	text, _ := json.Marshal(value) // The values have only strings and integers.
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
-	w.WriteHeader(status)
-	_, _ = w.Write(append(text, '\n')) // The caller has gone.
+	return &wire.HTTPAnswer{Status: status, JSON: append(text, '\n')}
+}
+
+// send keeps a Content-Length that is set already.
+func send(w http.ResponseWriter, answer *wire.HTTPAnswer) {
+	header := w.Header()
+	if answer.RetryAfter > 0 {
+		header.Set("Retry-After", strconv.Itoa(answer.RetryAfter))
+	}
+	if answer.Location != "" {
+		header.Set("Location", answer.Location)
+	}
+	header.Set("Content-Type", "application/json")
+	header.Set("Content-Length", cmp.Or(header.Get("Content-Length"), strconv.Itoa(len(answer.JSON))))
+	w.WriteHeader(answer.Status)
+	_, _ = w.Write(answer.JSON) // The caller has gone.
 }
 
 func invalid(format string, args ...any) error { return errs.New(errs.Invalid, format, args...) }

@@ -68,7 +68,7 @@ paths:
       - {name: secret, in: path, required: true, schema: {type: string}}
     get:
       operationId: confirmWrite
-      summary: Where a write redirects to. Come once, within 10 s, to the same server
+      summary: Where a write redirects to. Come once, within 10 s, to any table server
       responses:
         "200": {$ref: "#/components/responses/Written"}
         "303": {$ref: "#/components/responses/Confirm"}

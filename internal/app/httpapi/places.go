@@ -13,70 +13,88 @@ import (
 // maxCallsOfToken bounds the reads, and the writes, that a token with a limit has in a place or waiting for one. Each holds a connection.
 const maxCallsOfToken = 256
 
-// places are those of the reads, or of the writes. A call keeps its place while it waits out its token's limit.
-// So a token that has a limit gets only a quarter of them, and all such tokens three quarters.
-type places struct {
-	what         string
-	limit        int64
+// room is something that calls hold, such as places or bytes, and of which no token may have all. A call
+// keeps its share while it sends slowly, and while it waits out its token's limit.
+type room struct {
+	what string
+	shares
 	maxWait      time.Duration
 	all, limited *budget.Budget
 
 	mu      sync.Mutex
-	byToken map[string]*tokenPlaces // Of those that have calls. Guarded by mu.
+	byToken map[string]*tokenRoom // Of those that have calls. Guarded by mu.
 }
 
-type tokenPlaces struct {
+// shares are the most that all callers may hold, one token, one that has a limit, and all that have.
+type shares struct{ ofAll, ofToken, ofLimitedToken, ofLimitedTokens int64 }
+
+type tokenRoom struct {
 	*budget.Budget
-	calls int // Guarded by places.mu.
+	calls int // Guarded by room.mu.
 }
 
-func newPlaces(what string, limit int64, maxWait time.Duration) *places {
-	return &places{
-		what: what, limit: limit, maxWait: maxWait, byToken: map[string]*tokenPlaces{},
-		all: budget.New(what, limit), limited: budget.New(what+" of tokens that have limits", limit*3/4),
+func newRoom(what string, most shares, maxWait time.Duration) *room {
+	return &room{
+		what: what, shares: most, maxWait: maxWait, byToken: map[string]*tokenRoom{},
+		all: budget.New(what, most.ofAll), limited: budget.New(what+" of tokens that have limits", most.ofLimitedTokens),
 	}
 }
 
-// take gets a place, which the call gives back when it ends.
-func (p *places) take(c *call, who access.Caller) error {
-	budgets, forget := []*budget.Budget{p.all}, func() {}
-	c.leave = func() {
-		for _, b := range budgets {
-			b.Release(&c.caller)
+// newPlaces returns the room for so many reads, or writes.
+func newPlaces(what string, limit int64, maxWait time.Duration) *room {
+	return newRoom(what, shares{limit, limit - limit/8, limit / 4, limit * 3 / 4}, maxWait)
+}
+
+// take gets a place.
+func (r *room) take(c *call, who access.Caller) error { return r.takeAmount(c, who, 1) }
+
+// takeAmount gets what the call gives back when it ends.
+func (r *room) takeAmount(c *call, who access.Caller, amount int64) error {
+	budgets := []*budget.Budget{r.all}
+	if who.Token != nil {
+		own, calls := r.count(who, 1)
+		c.atEnd = append(c.atEnd, func() { r.count(who, -1) })
+		switch {
+		case !who.Token.Limited():
+			budgets = []*budget.Budget{own, r.all}
+		case calls > maxCallsOfToken:
+			return errs.New(errs.Busy, "the node has too many %s just now: try again", r.callsOf(who))
+		default:
+			budgets = []*budget.Budget{own, r.limited, r.all}
 		}
-		forget()
 	}
-	if who.Token != nil && who.Token.Limited() {
-		own, calls := p.count(who, 1)
-		budgets, forget = []*budget.Budget{own, p.limited, p.all}, sync.OnceFunc(func() { p.count(who, -1) })
-		if calls > maxCallsOfToken {
-			return errs.New(errs.Busy, "the node has too many %s just now: try again", p.callsOf(who))
-		}
-	}
-	deadline := time.Now().Add(p.maxWait)
+	began := time.Now()
 	for _, b := range budgets {
-		if err := b.TakeWithin(c.ctx, &c.caller, 1, time.Until(deadline)); err != nil {
+		if err := b.TakeWithin(c.ctx, &c.caller, amount, r.maxWait-time.Since(began)); err != nil {
 			return err
 		}
+		c.atEnd = append(c.atEnd, func() { b.Release(&c.caller) })
 	}
 	return nil
 }
 
-func (p *places) callsOf(who access.Caller) string {
-	return fmt.Sprintf("%s of the token %q, which is over its limit of %d at once,", p.what, who.Token.Name, p.limit/4)
+func (r *room) shareOf(who access.Caller) int64 {
+	if who.Token.Limited() {
+		return r.ofLimitedToken
+	}
+	return r.ofToken
+}
+
+func (r *room) callsOf(who access.Caller) string {
+	return fmt.Sprintf("%s of the token %q, which is over its limit of %d at once,", r.what, who.Token.Name, r.shareOf(who))
 }
 
 // count adds to the calls of a token.
-func (p *places) count(who access.Caller, more int) (_ *budget.Budget, calls int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	own := p.byToken[who.Identity()]
+func (r *room) count(who access.Caller, more int) (_ *budget.Budget, calls int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own := r.byToken[who.Identity()]
 	if own == nil {
-		own = &tokenPlaces{Budget: budget.New(p.callsOf(who), p.limit/4)}
-		p.byToken[who.Identity()] = own
+		own = &tokenRoom{Budget: budget.New(r.callsOf(who), r.shareOf(who))}
+		r.byToken[who.Identity()] = own
 	}
 	if own.calls += more; own.calls == 0 {
-		delete(p.byToken, who.Identity())
+		delete(r.byToken, who.Identity())
 	}
 	return own.Budget, own.calls
 }

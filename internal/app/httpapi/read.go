@@ -40,7 +40,7 @@ func (a *api) reading(serve func(context.Context, *read) error) page {
 			return err
 		}
 		c := newCall(r.Context())
-		defer c.end(a.requests, a.memory)
+		defer c.end(a.memory)
 		if err := a.reads.take(c, access.CallerOf(r.Context())); err != nil {
 			return err
 		}
@@ -93,7 +93,7 @@ func (a *api) paramsOf(c *call, w http.ResponseWriter, r *http.Request) (*params
 	if mediaType(r) != formType {
 		return nil, invalid("the Content-Type must be %s", formType)
 	}
-	body, err := c.readBody(w, r, a.requests, maxFormBytes)
+	body, err := a.bodies.read(c, w, r, maxFormBytes)
 	return a.parseParams(r.URL.RawQuery + "&" + strings.TrimRight(string(body), "\r\n")), err
 }
 

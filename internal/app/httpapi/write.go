@@ -29,11 +29,10 @@ func (a *api) beginWrite(w http.ResponseWriter, r *http.Request) error {
 	stop := context.AfterFunc(r.Context(), func() { c.cancel(nil) })
 	rows, err := a.receive(c, w, r)
 	if stop(); err != nil {
-		c.end(a.requests)
+		c.end()
 		return err
 	}
 	talk := a.converse(c, func(callerWaits func(context.Context) error) (any, error) {
-		defer a.requests.Release(&c.caller)
 		return map[string]int{"rows": len(rows.entries), "cells": rows.cells.Len()}, rows.write(c.ctx, deputy, table, callerWaits)
 	})
 	return talk.respond(w, r)
@@ -54,7 +53,7 @@ func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request) (*batch, 
 	if err := a.writes.take(c, access.CallerOf(r.Context())); err != nil {
 		return nil, err
 	}
-	body, err := c.readBody(w, r, a.requests, maxBodyBytes)
+	body, err := a.bodies.read(c, w, r, maxBodyBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +71,7 @@ func (b *batch) write(ctx context.Context, deputy *client.Client, table string, 
 	if err := callerWaits(ctx); err != nil {
 		return err
 	}
-	ctx = client.WithCaller(client.WaitOutPushback(ctx), asked, callerWaits)
+	ctx = client.WithLoneCaller(client.WaitOutPushback(ctx), asked, callerWaits)
 	return b.outcome(deputy.Table(table).WriteWith(ctx, &b.cells, b.entries, client.WriteOptions{Forwarded: true, Patient: true}))
 }
 

@@ -65,13 +65,14 @@ func (n *node) mountConsole() {
 }
 
 // mountAPI has the HTTP API act through the clients of a server's gateway, until ctx ends.
-func (n *node) mountAPI(ctx context.Context, clientFor admission.ClientFor, clock httpapi.Clock) {
-	httpapi.Mount(ctx, n.site, func(r *http.Request) (*client.Client, error) {
+func (n *node) mountAPI(ctx context.Context, clientFor admission.ClientFor, clock httpapi.Clock, peers *httpapi.Peers) {
+	join := httpapi.Mount(ctx, n.site, func(r *http.Request) (*client.Client, error) {
 		if ctx.Err() != nil {
 			return nil, errs.New(errs.Unreachable, "this server is stopping: ask another")
 		}
 		return clientFor(r.Context(), pages.Token(r))
 	}, clock, metrics.NewCalls(n.metrics, "tern_http_call"))
+	join(peers)
 	n.hasAPI.Store(true)
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/terntables/tern/internal/app/httpapi"
 	"github.com/terntables/tern/internal/app/node/pages"
 	"github.com/terntables/tern/internal/app/node/tuning"
 	"github.com/terntables/tern/internal/base/backoff"
@@ -74,9 +75,9 @@ func runServer(ctx context.Context, c ServerConfig) error {
 			n.background(func(ctx context.Context) { n.leaveIfNoStores(ctx, reg) })
 		}
 		// The gateway outlives ctx, and so serves while tablets are handed over.
-		gatewayLease := new(tabletserver.GatewayLease)
+		gatewayLease, peers := new(tabletserver.GatewayLease), &httpapi.Peers{Addr: n.addr, Pool: n.pool}
 		stopGateway := n.background(func(ctx context.Context) {
-			if err := n.serveGateway(ctx, gateway, reg, gatewayLease); err != nil {
+			if err := n.serveGateway(ctx, gateway, reg, gatewayLease, peers); err != nil {
 				n.healthy.Store(false)
 				n.Log.Error("the Bigtable gateway has stopped", "error", err)
 			}
@@ -87,6 +88,7 @@ func runServer(ctx context.Context, c ServerConfig) error {
 			LeaseTTL: c.LeaseTTL, MemtableBytes: c.BufferBytes, CacheBytes: c.CacheBytes, LogBytes: c.LogBytes,
 			MemoryLimit: limit, Metrics: n.metrics, Log: n.Log, Ready: ready, Clock: machineClock(),
 			GatewayLease: gatewayLease, Scheduler: workclass.NewScheduler(tuning.Cores()), Pressure: tuning.Pressure, HandedOver: stopGateway,
+			Extend: peers.Serve,
 		})
 	})
 }
@@ -111,7 +113,7 @@ type gatewayHost struct {
 	*admission.Instances
 }
 
-func (n *node) serveGateway(ctx context.Context, l net.Listener, reg *registry.Registry, gatewayLease *tabletserver.GatewayLease) error {
+func (n *node) serveGateway(ctx context.Context, l net.Listener, reg *registry.Registry, gatewayLease *tabletserver.GatewayLease, peers *httpapi.Peers) error {
 	host := gatewayHost{gatewayLease, &admission.Instances{Read: reg.Instances}}
 	follow := func() error {
 		cluster, err := reg.ClusterID(ctx)
@@ -129,11 +131,11 @@ func (n *node) serveGateway(ctx context.Context, l net.Listener, reg *registry.R
 		pool := rpc.NewGatewayPool(rpc.TCP{})
 		defer pool.Close()
 		always := bigtable.Always(client.New(pool, []string{n.addr}))
-		n.mountAPI(ctx, always, gatewayLease)
+		n.mountAPI(ctx, always, gatewayLease, peers)
 		return bigtable.ServeTLS(ctx, l, nil, always, host, n.Log, timed)
 	}
 	d := &deputies{node: n}
 	defer d.dismiss(func(string) bool { return true })
-	n.mountAPI(ctx, d.clientFor, gatewayLease)
+	n.mountAPI(ctx, d.clientFor, gatewayLease, peers)
 	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, judgingHost{host, &n.keyring}, n.Log, timed)
 }

@@ -1,0 +1,90 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/terntables/tern/internal/base/budget"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/rpc/access"
+)
+
+const (
+	// A body of up to smallBytes needs no room: the limits on calls bound those.
+	smallBytes = 64 << 10
+	// One of unknown length gets room for modestBytes, and only if it has more for all that it may have.
+	// Bodies that got their room bit by bit could fill it between them, and none finish.
+	modestBytes = 1 << 20
+	// maxSilence is how long an upload may bring nothing while others need its room. It outlasts several retransmissions.
+	maxSilence = 5 * time.Second
+)
+
+// bodies is the room for those of requests, from before they are read until they are answered. Parsed, they take a few times as much.
+// The wait for it has no limit of its own, since each holder gets on or is evicted.
+type bodies struct{ modest, large *room }
+
+func newBodies() bodies {
+	return bodies{
+		modest: newRoom("bytes of chunked requests", shares{24 * modestBytes, 16 * modestBytes, 4 * modestBytes, 16 * modestBytes}, math.MaxInt64),
+		large:  newRoom("bytes of large requests", shares{3 * maxBodyBytes, 2 * maxBodyBytes, maxBodyBytes / 4, 2 * maxBodyBytes}, math.MaxInt64),
+	}
+}
+
+// read takes room for a body of at most limit bytes, and reads it.
+func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
+	type step struct {
+		room *room
+		size int64
+	}
+	steps := []step{{nil, smallBytes}, {b.large, r.ContentLength}}
+	if r.ContentLength < 0 {
+		steps = []step{{nil, smallBytes}, {b.modest, modestBytes}, {b.large, limit}}
+	}
+	var body bytes.Buffer
+	for _, next := range steps {
+		if max(r.ContentLength, int64(body.Len())) > limit {
+			break
+		}
+		if next.room != nil {
+			c.caller.Expect(maxWriteWait, 0) // After that it makes way for those who need its place.
+			if err := next.room.takeAmount(c, access.CallerOf(r.Context()), next.size); err != nil {
+				return nil, err
+			}
+			c.caller.Arrived()
+			if err := budget.ProcessHeap.AdmitWithin(c.ctx, int(next.size), maxWriteWait); err != nil {
+				return nil, errs.New(errs.Busy, "%w", err)
+			}
+			body.Grow(int(next.size) - body.Len() + 2*bytes.MinRead)
+		}
+		err := c.transfer(http.NewResponseController(w).SetReadDeadline, func() error {
+			_, err := body.ReadFrom(upload{io.LimitReader(r.Body, next.size+1-int64(body.Len())), c})
+			return err
+		})
+		switch {
+		case errors.Is(context.Cause(c.ctx), errMadeWay):
+			return nil, errMadeWay
+		case err != nil:
+			return nil, invalid("the body broke off: %w", err)
+		case int64(body.Len()) <= next.size:
+			c.caller.Expect(fairWait, body.Len())
+			return body.Bytes(), nil
+		}
+	}
+	return nil, invalid("the body has over %d MiB: send it in several requests", limit>>20)
+}
+
+// upload is a body whose call has stalled only while nothing comes.
+type upload struct {
+	io.Reader
+	call *call
+}
+
+func (u upload) Read(p []byte) (int, error) {
+	u.call.caller.Expect(maxSilence, 0)
+	return u.Reader.Read(p)
+}

@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os/exec"
+	"sync/atomic"
+	"testing"
+
+	"github.com/terntables/tern/internal/app/local"
+)
+
+// B282. The proxy gives each request to the next server.
+func TestBugCurlCannotWriteThroughABalancingProxy(t *testing.T) {
+	if _, err := exec.LookPath("curl"); err != nil {
+		t.Skip("this machine has no curl")
+	}
+	r := newRig(t, local.Options{Servers: 3})
+	var requests atomic.Int32
+	for _, showsItself := range []bool{true, false} {
+		proxy := httptest.NewServer(&httputil.ReverseProxy{ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(request *httputil.ProxyRequest) {
+			request.SetURL(&url.URL{Scheme: "http", Host: r.node(fmt.Sprint("server-", 1+requests.Add(1)%3)).HTTP})
+			if showsItself {
+				request.SetXForwarded()
+			}
+		}})
+		defer proxy.Close()
+		for i := range 10 {
+			key := fmt.Sprint(i, showsItself)
+			out, err := exec.CommandContext(r.ctx, "curl", "-sSfL", "-H", "Content-Type: application/json", "-d", rowLine(key, "v"), proxy.URL+rowsPath+"/rows").CombinedOutput()
+			if err != nil || r.valueOf(key) != "v" {
+				t.Errorf("row %s: curl printed %q and ended with %v", key, out, err)
+			}
+		}
+	}
+}
