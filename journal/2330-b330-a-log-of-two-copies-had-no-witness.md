@@ -16,13 +16,20 @@ etcd is not asked, since those calls are paced, which was B156.
 The first attempt had the seal wait for any holder on an unconfirmed folder. That also works on three machines, but needs a person after a disk was really destroyed,
 and failed `sim.TestALogThatLeftANodeOutRecoversWithoutAPerson` and the random schedules. It was undone.
 
-**What is left.** Three machines have no witness. And a record goes without one if none has answered in 250 ms, or a second fault would stop writes.
+That left three machines, which have no witness, and records that none had answered for in 250 ms. So the first attempt is now the fix: a disk that is out of sight is not taken for gone.
+The seal waits until it is back, or `tern forget-disk` or `--replaceable-disks` gives it up. A final mark on the other holder still ends the doubt. The witnesses stay, since only a note shows a loss after that.
 
 ## Test
 
-`sim.TestBugALogOfTwoCopiesHasNoWitness`. With three zones, `sim.TestNoWriteWaitsForANodeThatIsKnownToBeDown` required that no note be kept. It now requires one for each write, and allows 3/2 of the healthy time for that, in place of 5/4.
-`sim.TestBugALogOfTwoCopiesLosesAWriteThatNoWitnessNoted` shows what is left, and is expected to fail.
+`sim.TestBugALogOfTwoCopiesLosesAWriteThatNoWitnessNoted`, with an empty folder and an old one. Both served the old value before.
+
+`sim.TestBugALogOfTwoCopiesHasNoWitness`, which now confirms the folder. With three zones, `sim.TestNoWriteWaitsForANodeThatIsKnownToBeDown` required that no note be kept. It now requires one for each write, and allows 3/2 of the healthy time for that, in place of 5/4.
+
+Two cases of `sim.TestALogThatLeftANodeOutRecoversWithoutAPerson` leave the same disks as the loss, and required service. They are now `sim.TestALogThatLeftANodeOutRecoversOnceALostDiskIsGivenUp`, which requires the wait, its explanation and the row.
+The random schedules and the test of a disk that undoes its syncs have a person who runs `tern forget-disk` in just this case, and only once the status asks for it.
 
 ## Cost
 
 With a zone down, a write takes one more call and sync: 18 ms in the simulation, against 13 ms with all zones up. Nothing changes while a volume has three healthy nodes.
+
+A power cut that costs one node its disk, while another of the volume was down, now needs `tern forget-disk` before those logs' tablets serve. The status asked for that command already.

@@ -13,7 +13,7 @@ Silence for as long as a lease was taken for the end of that lease.
 The roll asks for as long as the registry has enough of those nodes running. An earlier entry feared that this would stall a server that is cut off from them. So such a server ends its log after 15 s, as it does when it misses its holders.
 
 **What is left.** If those nodes are really down, the log goes on with two machines, as in a cluster of three. To wait there would stop all writes whenever a zone and one more node are down.
-A server's first segment is not told to witnesses either.
+[B391](2391-b391-two-nodes-knew-of-a-segment.md) and [B392](2392-b392-a-missed-witness-ended-logs.md) went on from here.
 
 ## Test
 

@@ -815,3 +815,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2283](2283-b283-uploads-cut-each-other-off.md) B283: steady HTTP uploads cut each other off
 - [2284](2284-b284-http-writers-stalled.md) B284: HTTP writers of the same rows stalled for seconds
 - [2429](2429-b429-one-token-held-all-http-room.md) B429: one token could hold all the room for large HTTP bodies
+- [2391](2391-b391-two-nodes-knew-of-a-segment.md) B391: only two storage nodes knew of some segments
+- [2392](2392-b392-a-missed-witness-ended-logs.md) B392: a witness that the servers missed ended their logs

@@ -35,6 +35,7 @@ func TestTheVaultThroughSchedules(t *testing.T) {
 				v := tr.newVault(&happened)
 				stop := tr.inBackground(append(v.tasks(r), tr.traffic.Run)...)
 				tr.strike(r, &happened)
+				defer tr.inBackground(tr.giveUpDisksOf(unluckyStore(tr, nil)))()
 				tr.must(tr.traffic.AwaitService(tr.within(serviceLimit)))
 				stop()
 				v.settle()

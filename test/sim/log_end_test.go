@@ -106,7 +106,7 @@ func TestALogThatLeftANodeOutIsNotEndedOnOneRestartedDisk(t *testing.T) {
 
 // In each of these both holders answer in the end, or one knows how much it has acknowledged.
 func TestALogThatLeftANodeOutRecoversWithoutAPerson(t *testing.T) {
-	for name, fault := range map[string]func(st *stage, bootSecond func()){
+	recoversWithANodeLeftOut(t, func(*stage) {}, map[string]func(st *stage, bootSecond func()){
 		"that node stays off through a power cut": func(st *stage, _ func()) { st.blackout(nil)() },
 		"the server and another node die, and that node returns": func(st *stage, bootSecond func()) {
 			restart := st.owner.kill()
@@ -120,6 +120,22 @@ func TestALogThatLeftANodeOutRecoversWithoutAPerson(t *testing.T) {
 			all(st.blackout(nil), bootSecond, restart)()
 			st.excuse(st.stores[2]) // The second was down, so the masters wait for the third. It is not declared lost, and the log must not wait.
 		},
+		"that node has returned before a power cut that destroys another": func(st *stage, bootSecond func()) {
+			bootSecond()
+			time.Sleep(3 * time.Second)
+			st.stores[2].powerOff(nil)
+			st.blackout(nil)()
+		},
+	})
+}
+
+// B330. The disk may only not be mounted, and have a write that the other has undone.
+func TestALogThatLeftANodeOutRecoversOnceALostDiskIsGivenUp(t *testing.T) {
+	giveUp := func(st *stage) {
+		st.requireWaitFor("a", st.stores[0])
+		st.confirmFolders(st.stores[0])
+	}
+	recoversWithANodeLeftOut(t, giveUp, map[string]func(st *stage, bootSecond func()){
 		"another node comes back from a power cut with an empty disk": func(st *stage, bootSecond func()) {
 			restore := st.blackout(nil)
 			st.stores[0].SwapDisk(disk.NewMemory())
@@ -137,13 +153,11 @@ func TestALogThatLeftANodeOutRecoversWithoutAPerson(t *testing.T) {
 			time.Sleep(40 * time.Second)
 			bootThird()
 		},
-		"that node has returned before a power cut that destroys another": func(st *stage, bootSecond func()) {
-			bootSecond()
-			time.Sleep(3 * time.Second)
-			st.stores[2].powerOff(nil)
-			st.blackout(nil)()
-		},
-	} {
+	})
+}
+
+func recoversWithANodeLeftOut(t *testing.T, person func(*stage), faults map[string]func(st *stage, bootSecond func())) {
+	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, calm(), func(st *stage) {
 				boot := st.stores[1].powerOff(nil)
@@ -153,6 +167,7 @@ func TestALogThatLeftANodeOutRecoversWithoutAPerson(t *testing.T) {
 					t.Fatalf("the log still counts on all of %v", open.Holders)
 				}
 				fault(st, boot)
+				person(st)
 				st.expect("a", "acknowledged")
 			})
 		})

@@ -230,6 +230,7 @@ func TestOneDiskThatUndoesItsLastSyncsLosesNoWrite(t *testing.T) {
 		}
 		st.diary.add("THE REST BOOT")
 		boot()
+		defer st.inBackground(st.giveUpDisksOf(liar))()
 		st.must(st.servesAll(told.rows, serviceLimit))
 	})
 }
@@ -368,7 +369,7 @@ func (d *diary) last(text string) string {
 	return ""
 }
 
-// The documented limit. A log has left the second node out, the first undoes its last write, and the third boots on an empty folder.
+// A log has left the second node out, the first undoes its last write, and the third boots on an empty folder, which a person confirms.
 // All three are then as they would be if the third had got a new disk, and there had been no write.
 func TestAWriteThatOneDiskUndoesBesideAnEmptyFolderIsKeptAndReported(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {

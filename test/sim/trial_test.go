@@ -235,6 +235,7 @@ func (tr *trial) underLoad(faults func()) {
 	stop := tr.inBackground(tr.traffic.Run)
 	faults()
 	tr.diary.add("THE FAULTS HAVE ENDED")
+	defer tr.inBackground(tr.giveUpDisksOf(unluckyStore(tr, nil)))()
 	tr.must(tr.traffic.AwaitService(tr.within(serviceLimit)))
 	stop()
 	tr.verify()

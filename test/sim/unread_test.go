@@ -102,7 +102,8 @@ func TestBugARollGivesUpOnWitnessesThatRun(t *testing.T) {
 		holders := st.holdersOfOwner()
 		witnesses := hostsOf(st.witnessBeside(holders[0]), st.witnessBeside(holders[2]))
 		defer toEach(st.zoneOf(holders[1]), (*node).freeze)()
-		defer all(witnesses[0].LagWatches(time.Minute), witnesses[1].LagWatches(time.Minute), st.Cut(hostsOf(st.owner), witnesses))()
+		unheard := st.always(world.Lose, step(st.owner.Host, "store.pass-on", nil))
+		defer all(witnesses[0].LagWatches(time.Minute), witnesses[1].LagWatches(time.Minute), st.Cut(hostsOf(st.owner), witnesses), unheard)()
 		for began := time.Now(); time.Since(began) < serviceLimit; {
 			if put(st.within(time.Second), st.admin, "a", "new") == nil {
 				break
@@ -137,7 +138,9 @@ func TestBugALogOfTwoCopiesHasNoWitness(t *testing.T) {
 				all(mend, boot, restore)()
 				reader, err := st.connect(st.within(serviceLimit))
 				st.must(err)
-				if st.admin = reader; undone { // The earlier client might notice the loss.
+				st.admin = reader // The earlier client might notice the loss.
+				st.requireWaitFor("a", holders[1])
+				if st.confirmFolders(holders[1]); undone { // Only the note tells the two apart.
 					st.requireWaitFor("a", holders[1])
 					restartOnDisk(holders[1], own)
 				}

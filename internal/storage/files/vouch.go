@@ -234,11 +234,21 @@ func (c *Client) SilentVouchers(call func(addrs []string) (silent []bool)) (miss
 
 // Remember has the node write a stamp to its disk.
 func (n *Node) Remember(ctx context.Context, stamp timeline.Position) error {
+	return n.RememberVia(ctx, nil, stamp)
+}
+
+// RememberVia is Remember by way of another node, unless that is nil.
+func (n *Node) RememberVia(ctx context.Context, via *Node, stamp timeline.Position) (err error) {
 	const checks = 4 // For a node that misses etcd. After those it must ask the masters itself.
 	request := storerpc.RememberRequest{To: n.To, Stamp: stamp}
 	for attempt := 0; ; attempt++ {
 		request.Checks = attempt <= checks
-		reply, err := storerpc.Remember.Call(ctx, n.client.pool, n.Addr, &request)
+		var reply *storerpc.RememberReply
+		if via == nil {
+			reply, err = storerpc.Remember.Call(ctx, n.client.pool, n.Addr, &request)
+		} else {
+			reply, err = storerpc.PassOn.Call(ctx, n.client.pool, via.Addr, &storerpc.PassOnRequest{To: via.To, Addr: n.Addr, Remember: request})
+		}
 		if err != nil || reply.Ask.Timeline == 0 {
 			return err
 		}

@@ -330,6 +330,7 @@ func (s *store) server() *rpc.Server {
 	method(s, server, storerpc.Reach, s.reach)
 	method(s, server, storerpc.ConfirmTimeline, s.vouch)
 	method(s, server, storerpc.Remember, s.remember)
+	method(s, server, storerpc.PassOn, s.passOn)
 	method(s, server, storerpc.KeepTime, s.keepTime)
 	method(s, server, storerpc.AwaitSaved, s.awaitSaved)
 	server.HandleTunnel(s.Pool, s.isNode) // For masters that miss the other nodes.
@@ -370,6 +371,12 @@ func (s *store) remember(ctx context.Context, request *storerpc.RememberRequest)
 	}
 	ask, err := s.Registry.RememberOrAsk(ctx, request.Stamp, request.Checked)
 	return &storerpc.RememberReply{Ask: ask}, err
+}
+
+func (s *store) passOn(ctx context.Context, request *storerpc.PassOnRequest) (*storerpc.RememberReply, error) {
+	ctx, cancel := context.WithTimeout(rpc.Rare(ctx), leaseTTL)
+	defer cancel()
+	return storerpc.Remember.Call(ctx, s.Pool, request.Addr, &request.Remember)
 }
 
 func (s *store) awaitSaved(ctx context.Context, request *storerpc.AwaitSavedRequest) (*rpc.None, error) {

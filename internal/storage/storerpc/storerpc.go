@@ -59,6 +59,8 @@ const (
 	ConfirmTimeline = rpc.Method[ConfirmTimelineRequest, rpc.None]("store.vouch")
 	// Remember succeeds once the node would object to masters whose records lack a stamp, even after a power cut.
 	Remember = rpc.Method[RememberRequest, RememberReply]("store.remember")
+	// PassOn has the node call Remember on another, which the caller may not reach. Cluster version 5 lacks it.
+	PassOn = rpc.Method[PassOnRequest, RememberReply]("store.pass-on")
 	// KeepTime succeeds once the node would hand a record of the time to masters that lack it, even after a power cut. Cluster version 3 lacks it.
 	KeepTime = rpc.Method[KeepTimeRequest, rpc.None]("store.keep-time")
 	// AwaitSaved succeeds once the node's copy of the masters' records has a stamp.
@@ -247,6 +249,13 @@ type RememberRequest struct {
 	// Checks says that the caller can ask the masters in the node's place. Checked is the Ask for which it has done so.
 	Checks  bool              `json:",omitzero"`
 	Checked timeline.Position `json:",omitzero"`
+}
+
+// PassOnRequest is a request for the node at an address.
+type PassOnRequest struct {
+	To
+	Addr     string
+	Remember RememberRequest
 }
 
 // RememberReply is zero if the node has the stamp.

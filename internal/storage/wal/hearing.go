@@ -85,3 +85,15 @@ func (s *sealer) handIn(ctx context.Context, reply *storerpc.FenceReply) (err er
 	}
 	return err
 }
+
+// awaitOwnDisk fails while one of only two copies of a segment is on a disk that may merely not be mounted. That disk alone
+// could show that the other has undone its last syncs. A person, or --replaceable-disks, says that it is gone.
+func (s *sealer) awaitOwnDisk(holders []replicaReport) error {
+	i := slices.IndexFunc(holders, func(t replicaReport) bool { return t.wentBack && t.node.Unconfirmed() && !t.node.Replaceable })
+	if i < 0 || !s.segment.LeavesOut() || slices.ContainsFunc(holders, func(t replicaReport) bool { return t.final }) {
+		return nil
+	}
+	name := holders[i].node.Name
+	return awaited{name, errs.New(errs.Unreachable, "storage node %q had one of only two copies, and has lost its folder: "+
+		"start it on its own disk, or if that is gone for good, run tern forget-disk %s", name, name)}
+}

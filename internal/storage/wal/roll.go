@@ -392,42 +392,56 @@ func (w *Writer) anchorRoll(roll *registry.Roll, old, l *activeSegment) error {
 		if err := backoff.Until(w.ctx, func() error { return w.config.Files.AwaitSaved(w.ctx, stamp) }); err != nil {
 			return err
 		}
-	} else if l.record.LeavesOut() {
-		if w.relieveWitnesses(old, l, stamp); w.ctx.Err() != nil {
-			return w.ctx.Err()
-		}
+	}
+	if l.leftOut != nil {
+		w.announceRoll(old, l, append(l.nodes(), l.leftOut), stamp)
 	}
 	if old != nil {
 		w.tellFormerHolders(old, l, stamp)
 	}
-	answers := make(chan bool, len(l.replicas))
+	if told := w.tellHolders(l, stamp); l.leftOut == nil && len(told) == registry.Quorum {
+		third := slices.DeleteFunc(l.nodes(), func(n *files.Node) bool { return among(told, n) })
+		w.announceRoll(old, l, append(told, third...), stamp)
+	}
+	return w.ctx.Err()
+}
+
+// tellHolders returns those that have remembered a stamp. It waits only briefly for a third.
+func (w *Writer) tellHolders(l *activeSegment, stamp timeline.Position) (told []*files.Node) {
+	answers := make(chan *files.Node, len(l.replicas))
 	for _, r := range l.replicas {
 		w.running.Go(func() {
 			ctx, cancel := context.WithTimeout(r.ctx, files.RememberTimeout)
 			defer cancel()
-			err := r.node.Remember(ctx, stamp)
-			if err != nil {
+			if err := r.node.Remember(ctx, stamp); err != nil {
 				r.lose(err)
+				answers <- nil
+			} else {
+				answers <- r.node
 			}
-			answers <- err == nil
 		})
 	}
 	ticker := time.NewTicker(reviewEvery)
 	defer ticker.Stop()
-	for remembered, answered := 0, 0; remembered < registry.Quorum && answered < len(l.replicas); {
+	var thirdIsLate <-chan time.Time
+	for answered := 0; answered < len(l.replicas); {
 		select {
-		case ok := <-answers:
-			answered++
-			if ok {
-				remembered++
+		case n := <-answers:
+			if answered++; n != nil {
+				told = append(told, n)
 			}
+			if len(told) == registry.Quorum {
+				thirdIsLate = time.After(witnessHedge)
+			}
+		case <-thirdIsLate:
+			return told
 		case <-ticker.C:
 			if w.stalled(l) && w.config.Files.View().MostHealthy() >= registry.Quorum {
 				l.cancel() // Another volume can do better.
 			}
 		}
 	}
-	return w.ctx.Err()
+	return told
 }
 
 // tellFormerHolders hands a roll's stamp to the nodes that only the old segment has. Records that lost the roll would send a seal to those.

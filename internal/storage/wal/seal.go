@@ -61,7 +61,7 @@ const (
 // A node whose disk cannot read its copy counts as one that stays away, once an attempt
 // with that disk has failed or has run for unreadableAfter. So does one that the other two cannot reach.
 //
-// If the writer left a node out, neither of the others may stay away, unless the last has not restarted, or saw the writer's stream end.
+// If the writer left a node out, neither of the others may stay away or be on an unconfirmed folder, unless the last has not restarted, or saw the writer's stream end.
 func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
 	return seal(ctx, reg, sealer{files: fc}, incarnation)
 }
@@ -373,7 +373,7 @@ func (s *sealer) conclude(ctx context.Context, heard []replicaReport) (ending, e
 			losses--
 		}
 		if allHeard && losses < registry.Quorum {
-			return cmp.Or(s.stillSound(ctx, holders), witnessAway)
+			return cmp.Or(s.stillSound(ctx, holders), witnessAway, s.awaitOwnDisk(holders))
 		}
 		return errs.New(errs.Corrupt, "record %d may have been acknowledged, but no copy within reach has it intact%s%s", end.Last+1, doubts(holders), harms)
 	}

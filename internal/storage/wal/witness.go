@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/registry"
-	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/storefmt"
@@ -41,8 +38,6 @@ const (
 	// rareWitnessCalls is how many of a segment's calls to a named node leave no new connection open.
 	// So a copy that lags for a moment does not add to the nodes that a server is connected to.
 	rareWitnessCalls = 3
-	// standInsEach bounds the nodes that are told of a roll beside each holder, and elsewhere.
-	standInsEach = 3
 	// leftOut is the place of that node in a list that begins with a segment's two holders.
 	leftOut = registry.Copies - 1
 )
@@ -126,75 +121,6 @@ func (w *Writer) appointWitnesses(l *activeSegment) {
 			call: func(ctx context.Context, now registry.Progress) error { return w.tellMasters(ctx, seg, now) },
 		})
 	}
-}
-
-// relieveWitnesses has a segment's holders and witnesses remember the roll to one that leaves a node out. From then on only the
-// registry says that two copies have everything, and it may be on the same two disks. Writes go on meanwhile, with witnesses.
-//
-// If too few answer in time, it turns to all that could stand in for them, until the registry has too few of those running.
-// If they run and never answer, this machine is cut off, and the writer gives up.
-func (w *Writer) relieveWitnesses(old, next *activeSegment, stamp timeline.Position) {
-	view, holders := w.config.Files.View(), append(next.nodes(), next.leftOut)
-	nodes := slices.DeleteFunc(slices.Clone(view.Nodes), func(n *files.Node) bool {
-		return !n.Answering() || holds(next.record, n) || !holds(old.record, n) && !slices.Contains(old.record.Witnesses[:], n.Name)
-	})
-	began, retry := time.Now(), new(backoff.Backoff)
-	for timeout := witnessTimeout; !w.tellOfRoll(nodes, holders, stamp, timeout) && retry.Wait(w.ctx) == nil; timeout = longestWitnessTimeout {
-		if nodes = standInWitnesses(w.config.Files.View(), old.record, next.record, holders); !wouldCover(nodes, holders) {
-			return
-		}
-		if time.Since(began) >= cutOffAfter {
-			w.giveUp(errs.New(errs.Unknown, "log %v is cut off from the storage nodes that could witness its roll", w.config.Log))
-			return
-		}
-	}
-}
-
-// standInWitnesses picks some of the nodes that could remember a roll. A holder whose failure has caused it is not among them.
-func standInWitnesses(view *files.View, old, next Segment, holders []*files.Node) (standIns []*files.Node) {
-	fit, chosen := fitWitnesses(view), map[int]int{}
-	for _, i := range rand.Perm(len(view.Nodes)) {
-		n := view.Nodes[i]
-		failed := holds(old, n) && !n.Answering()
-		if beside := besideWhich(holders, n); fit[n] && !failed && !holds(next, n) && beside != leftOut && chosen[beside] < standInsEach {
-			standIns = append(standIns, n)
-			chosen[beside]++
-		}
-	}
-	return standIns
-}
-
-// tellOfRoll reports whether enough of some nodes have remembered a stamp in time. The others hear of it from the registry.
-func (w *Writer) tellOfRoll(nodes, holders []*files.Node, stamp timeline.Position, timeout time.Duration) bool {
-	answers := make(chan *files.Node, len(nodes))
-	for _, n := range nodes {
-		w.running.Go(func() {
-			ctx, cancel := context.WithTimeout(w.ctx, timeout)
-			defer cancel()
-			if n.Remember(rpc.Rare(ctx), stamp) != nil {
-				n = nil
-			}
-			answers <- n
-		})
-	}
-	var told []*files.Node
-	for range nodes {
-		if n := <-answers; n != nil {
-			if told = append(told, n); wouldCover(told, holders) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// wouldCover is enough, for some nodes and the records of two holders. The one that is left out comes last.
-func wouldCover(nodes, holders []*files.Node) bool {
-	witnesses := make([]*witness, len(nodes))
-	for i, n := range nodes {
-		witnesses[i] = &witness{beside: besideWhich(holders, n)}
-	}
-	return enough(witnesses, leftOut, func(*witness) bool { return true })
 }
 
 func holds(seg Segment, n *files.Node) bool {

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -36,12 +37,11 @@ func fitWitnesses(view *files.View) map[*files.Node]bool {
 
 // chooseWitnesses picks at random the only nodes that a writer will ask, and that a seal may have to wait for:
 // two outside the holders' domains, or else one beside each holder. Logs that share a seed share their witnesses, and so the syncs of their notes.
-func chooseWitnesses(view *files.View, holders []*files.Node, seed uint64) []*files.Node {
+func chooseWitnesses(view *files.View, fit map[*files.Node]bool, holders []*files.Node, seed uint64) []*files.Node {
 	var outside, beside []*files.Node
-	fit := fitWitnesses(view)
 	for _, i := range rand.New(rand.NewPCG(cmp.Or(seed, rand.Uint64()), 0)).Perm(len(view.Nodes)) {
 		switch n := view.Nodes[i]; {
-		case !fit[n] || slices.ContainsFunc(holders, func(h *files.Node) bool { return h.Name == n.Name }):
+		case !fit[n] || among(holders, n):
 		case besideWhich(holders, n) == elsewhere:
 			outside = append(outside, n)
 		case besideWhich(beside, n) == elsewhere:
@@ -55,11 +55,13 @@ func chooseWitnesses(view *files.View, holders []*files.Node, seed uint64) []*fi
 }
 
 // chooseWitnesses picks none beside a node that is left out, since its whole failure domain may be down.
+// Such a segment's records go without a note in the end, so it also passes over the nodes that do not answer.
 func (l *activeSegment) chooseWitnesses(view *files.View, seed uint64) []*files.Node {
-	if l.leftOut == nil {
-		return chooseWitnesses(view, l.nodes(), seed)
+	fit := fitWitnesses(view)
+	if l.leftOut != nil {
+		maps.DeleteFunc(fit, func(n *files.Node, _ bool) bool { return n.Domain == l.leftOut.Domain || !n.Answering() })
 	}
-	return slices.DeleteFunc(chooseWitnesses(view, append(l.nodes(), l.leftOut), seed), func(n *files.Node) bool { return n.Domain == l.leftOut.Domain })
+	return chooseWitnesses(view, fit, l.nodes(), seed)
 }
 
 // covered returns up to where some witnesses answer for the records that one holder lacks. A note must be found though the whole
