@@ -26,7 +26,7 @@ The seal waits until it is back, or `tern forget-disk` or `--replaceable-disks` 
 `sim.TestBugALogOfTwoCopiesHasNoWitness`, which now confirms the folder. With three zones, `sim.TestNoWriteWaitsForANodeThatIsKnownToBeDown` required that no note be kept. It now requires one for each write, and allows 3/2 of the healthy time for that, in place of 5/4.
 
 Two cases of `sim.TestALogThatLeftANodeOutRecoversWithoutAPerson` leave the same disks as the loss, and required service. They are now `sim.TestALogThatLeftANodeOutRecoversOnceALostDiskIsGivenUp`, which requires the wait, its explanation and the row.
-The random schedules and the test of a disk that undoes its syncs have a person who runs `tern forget-disk` in just this case, and only once the status asks for it.
+The random schedules, the test of a disk that undoes its syncs, and three that wipe a disk beside a slow one have a person who runs `tern forget-disk` in just this case, and only once the status asks for it.
 
 ## Cost
 

@@ -117,6 +117,7 @@ func TestACopyThatCannotBeReadIsNotAnEmptyOne(t *testing.T) {
 				restore := st.blackout(nil)
 				hasten()
 				st.stores[0].SwapDisk(disk.NewMemory())
+				defer st.inBackground(st.giveUpDisksOf(st.stores[0]))()
 				cure := fault(st, st.stores[1])
 				restore()
 				if got, err := get(st.within(serviceLimit), st.admin, "a"); err == nil {
