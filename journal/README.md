@@ -817,3 +817,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2429](2429-b429-one-token-held-all-http-room.md) B429: one token could hold all the room for large HTTP bodies
 - [2391](2391-b391-two-nodes-knew-of-a-segment.md) B391: only two storage nodes knew of some segments
 - [2392](2392-b392-a-missed-witness-ended-logs.md) B392: a witness that the servers missed ended their logs
+- [2395](2395-b395-a-node-that-servers-missed-counted.md) B395: safe-to-stop counted on a storage node that the servers missed

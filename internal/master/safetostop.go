@@ -8,6 +8,8 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -23,6 +25,11 @@ func (l *leader) statusBeforeStop(ctx context.Context, name string) (*wire.Statu
 	if err != nil {
 		return nil, errs.New(errs.Busy, "%w", err)
 	}
+	servers, err := l.Registry.Servers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	missed := l.missedByServers(ctx, servers, name)
 	unwritable := l.replicationMgr.Unwritable(ctx, name)
 	return l.statusWith(ctx, func(s *wire.Status) {
 		var asking sync.WaitGroup
@@ -37,9 +44,42 @@ func (l *leader) statusBeforeStop(ctx context.Context, name string) (*wire.Statu
 				s.Stores[i].Reliant = reliant
 			} else if store.State == "up" && slices.Contains(unwritable, store.Name) {
 				s.Stores[i].State = "failing"
+			} else if server := missed[store.Addr]; store.State == "up" && server != "" {
+				s.Stores[i].State = "not reached by " + server
 			}
 		}
 	})
+}
+
+// missedByServers has every server call the partners of a storage node. By address, it names a server that has not said that it reaches that one.
+func (l *leader) missedByServers(ctx context.Context, servers []registry.Server, store string) map[string]string {
+	var addrs []string
+	for _, n := range l.replicationMgr.Partners(store) {
+		if n.Running() {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	if len(addrs) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, control.ReachTimeout+answerTimeout)
+	defer cancel()
+	missed := map[string]string{}
+	replies := parallel.Map(max(len(servers), 1), servers, func(server registry.Server) []bool {
+		silent, err := control.CallReach(ctx, l.Pool, server.Addr, addrs)
+		if err != nil {
+			return nil
+		}
+		return *silent
+	})
+	for i, silent := range replies {
+		for j, addr := range addrs {
+			if j >= len(silent) || silent[j] {
+				missed[addr] = servers[i].Name
+			}
+		}
+	}
+	return missed
 }
 
 // askMasters leaves only those up that pass a probe.

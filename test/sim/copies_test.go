@@ -234,3 +234,25 @@ func TestALogLeavesASegmentWhoseFileWasReplaced(t *testing.T) {
 		}
 	})
 }
+
+// B395. The leader reaches it, but a server could not write its log.
+func TestBugAStorageNodeThatAServerMissesCountsBeforeAStop(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		stateBeforeStopOf := func(n *node) string {
+			status, err := st.admin.StatusBeforeStop(st.within(serviceLimit), n.Name)
+			st.must(err)
+			if status.Stores[2].State != "up" || slices.ContainsFunc(status.Servers, func(s tern.ServerStatus) bool { return s.Silent }) {
+				t.Errorf("sound nodes are blamed: %+v and %+v", status.Stores, status.Servers)
+			}
+			return status.Stores[1].State
+		}
+		mend := st.Cut(hostsOf(st.owner), hostsOf(st.stores[1]))
+		if stateBeforeStopOf(st.stores[0]) == "up" {
+			t.Errorf("%v counts, though %v cannot reach it", st.stores[1], st.owner)
+		}
+		stateBeforeStopOf(st.stores[1])
+		if mend(); stateBeforeStopOf(st.stores[0]) != "up" {
+			t.Errorf("%v does not count, though the cut has ended", st.stores[1])
+		}
+	})
+}

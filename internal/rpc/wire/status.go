@@ -121,7 +121,7 @@ type StoreStatus struct {
 	Domain string `json:"domain"`
 	Addr   string `json:"addr"`
 	Up     bool   `json:"up"`
-	State  string `json:"state"` // One of up, full, failing, down and lost.
+	State  string `json:"state"` // One of up, full, failing, down and lost. Before a stop, also "not reached by" a server.
 	// Unconfirmed says that its folder was found empty or outdated, and awaits tern forget-disk.
 	Unconfirmed bool  `json:"unconfirmed,omitempty"`
 	UsedBytes   int64 `json:"used_bytes"`

@@ -77,9 +77,8 @@ func (rm *Manager) Held(ctx context.Context, name string) (held wire.Drainage, _
 	return held, nil
 }
 
-// Unwritable probes the disks of the nodes that share a volume with one, and returns the names of those that do not sync in time.
-// Where little is written, nothing else may have found that out.
-func (rm *Manager) Unwritable(ctx context.Context, name string) []string {
+// Partners returns the nodes that share a volume with one.
+func (rm *Manager) Partners(name string) []*files.Node {
 	view := rm.files.View()
 	n, partners := view.Node(name), map[*files.Node]bool{}
 	for _, v := range view.Volumes {
@@ -89,7 +88,13 @@ func (rm *Manager) Unwritable(ctx context.Context, name string) []string {
 			}
 		}
 	}
-	return slices.Concat(parallel.Map(maxCalls, slices.Collect(maps.Keys(partners)), func(other *files.Node) []string {
+	return slices.Collect(maps.Keys(partners))
+}
+
+// Unwritable probes the disks of a node's partners, and returns the names of those that do not sync in time.
+// Where little is written, nothing else may have found that out.
+func (rm *Manager) Unwritable(ctx context.Context, name string) []string {
+	return slices.Concat(parallel.Map(maxCalls, rm.Partners(name), func(other *files.Node) []string {
 		ctx, cancel := rm.whileRunning(ctx, other, usageTimeout)
 		defer cancel()
 		if _, err := storerpc.Probe.Call(ctx, rm.files.Pool(), other.Addr, &other.To); err != nil {
