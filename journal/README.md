@@ -818,3 +818,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2391](2391-b391-two-nodes-knew-of-a-segment.md) B391: only two storage nodes knew of some segments
 - [2392](2392-b392-a-missed-witness-ended-logs.md) B392: a witness that the servers missed ended their logs
 - [2395](2395-b395-a-node-that-servers-missed-counted.md) B395: safe-to-stop counted on a storage node that the servers missed
+- [2311](2311-b311-repairs-overran-a-capacity.md) B311: repairs of logs took a node beyond its capacity

@@ -79,6 +79,16 @@ func (v *inventory) has(name storefmt.Name) bool {
 	return v.shelfOf(name)[name] != nil
 }
 
+// size is zero for a copy that is missing.
+func (v *inventory) size(name storefmt.Name) int64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if it := v.shelfOf(name)[name]; it != nil {
+		return it.bytes
+	}
+	return 0
+}
+
 // extend notes that a segment is at least so long.
 func (v *inventory) extend(name storefmt.Name, bytes int64) {
 	v.mu.Lock()

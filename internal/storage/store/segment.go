@@ -193,7 +193,8 @@ func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest, pace *
 	if err != nil {
 		return nil, s.diskFailed(r.Name, err)
 	}
-	whole := false
+	whole, room := false, growth{store: s, priority: r.Priority, size: s.inventory.size(r.Name)}
+	defer room.release()
 	defer func() {
 		if out.file != nil {
 			s.restock(r.Name, out.file, whole)
@@ -205,10 +206,18 @@ func (s *store) mendSegment(ctx context.Context, r *storerpc.CopyRequest, pace *
 		copies = append(copies, paced(ctx, storerpc.Reader(ctx, s.Pool, node, r.Name), pace))
 	}
 	limit := s.limit(r)
+	if limit != storefmt.NoLimit { // A part of a copy would only take room.
+		if err := room.claimUpTo(limit); err != nil {
+			return nil, err
+		}
+	}
 	merge := storefmt.NewMerge(r.Name.Log(), r.First, limit, copies...)
 	end, err := merge.Run(func(record storefmt.Record, end storefmt.End, from int) error {
 		if from == 0 && end.Bytes <= synced {
 			return nil
+		}
+		if err := room.claimUpTo(end.Bytes); err != nil {
+			return err
 		}
 		// Even bytes that read well are written again unless this run synced them:
 		// a failed sync leaves pages in memory that no later sync would save.

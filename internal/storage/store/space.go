@@ -123,3 +123,25 @@ func (s *store) claimRoom(priority storerpc.Priority, bytes int) error {
 	}
 	return nil
 }
+
+// growth is the room that a mend has claimed for a segment, until the inventory counts it.
+type growth struct {
+	store         *store
+	priority      storerpc.Priority
+	size, claimed int64
+}
+
+// claimUpTo must succeed before the segment gets so long. A recovery claims nothing, since it is what frees the room.
+func (g *growth) claimUpTo(size int64) error {
+	more := size - g.size - g.claimed
+	if more <= 0 || g.priority == storerpc.SystemPriority {
+		return nil
+	}
+	err := g.store.claimRoom(g.priority, int(more))
+	if err == nil {
+		g.claimed += more
+	}
+	return err
+}
+
+func (g *growth) release() { g.store.inventory.borrow(-g.claimed) }
