@@ -819,3 +819,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2392](2392-b392-a-missed-witness-ended-logs.md) B392: a witness that the servers missed ended their logs
 - [2395](2395-b395-a-node-that-servers-missed-counted.md) B395: safe-to-stop counted on a storage node that the servers missed
 - [2311](2311-b311-repairs-overran-a-capacity.md) B311: repairs of logs took a node beyond its capacity
+- [2291](2291-b291-a-full-node-stopped-moves.md) B291: a full node that lacked files stopped moves and drains
+- [2393](2393-b393-two-disks-lose-the-same-writes.md) B393: a log was ended without one disk in silence

@@ -12,7 +12,6 @@ import (
 )
 
 func TestBugRepairsOverrunANodesCapacity(t *testing.T) {
-	testkit.Slow(t)
 	onStage(t, calm(), func(st *stage) {
 		const capacity = 12 << 20
 		small := st.stores[2]
@@ -36,7 +35,7 @@ func TestBugRepairsOverrunANodesCapacity(t *testing.T) {
 			most = max(most, held)
 		}
 		if most > capacity {
-			testkit.KnownBug(t, 311)("a node with a capacity of %d MiB held %d MiB of log", capacity>>20, most>>20)
+			t.Errorf("a node with a capacity of %d MiB held %d MiB of log", capacity>>20, most>>20)
 		}
 	})
 }
@@ -64,7 +63,7 @@ func TestBugAFullNodeThatLacksFilesStopsDrains(t *testing.T) {
 		isEmptyAfter(sound, 0)
 		isEmptyAfter(small, 20*time.Second)
 		if !isEmptyAfter(small, repairLimit) || !isEmptyAfter(sound, 0) {
-			testkit.KnownBug(t, 291)("the drains have not ended after %v", repairLimit)
+			t.Errorf("the drains have not ended after %v", repairLimit)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -160,6 +161,51 @@ func TestBugAWitnessThatTheServersMissEndsTheirLogs(t *testing.T) {
 				if now := st.openSegment().File.Writer; now != writer || !alsoStores && longest > 7*time.Second {
 					t.Errorf("a write waited for %v, and the tablet went from incarnation %d to %d", longest, writer, now)
 				}
+			})
+		})
+	}
+}
+
+// B393. At a power cut two disks undo a write, and the third stays away. They then hold the same bytes as without the write, so the
+// cluster serves. The status must tell of the disk that was not heard from then on, and of what it has once it is back.
+func TestBugALogIsEndedWithoutADiskInSilence(t *testing.T) {
+	for _, end := range []string{"it returns with a write", "it returns with none", "it is forgotten"} {
+		t.Run(end, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.put("a", "old")
+				time.Sleep(5 * time.Second)
+				undo, third := all(diskSnapshot(st.stores[0], false), diskSnapshot(st.stores[1], false)), st.stores[2]
+				mend := st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd || s.What == "store.witness" })
+				written := end == "it returns with a write"
+				if written {
+					st.put("a", "acknowledged")
+					time.Sleep(100 * time.Millisecond)
+				}
+				boot := third.powerOff(nil)
+				all(mend, undo, st.blackout(nil))()
+				reader, err := st.connect(st.within(serviceLimit))
+				st.must(err)
+				st.admin = reader // The earlier one might notice the loss.
+				st.expect("a", "old")
+				awaitNotes := func(unheard, more bool) {
+					st.eventually(3*time.Minute, func(ctx context.Context) error {
+						status, err := reader.Status(ctx)
+						if err != nil {
+							return err
+						}
+						said := strings.Join(slices.Concat(status.Notes, status.Needs), "\n")
+						if strings.Contains(said, "without the disk of "+third.Name) != unheard || strings.Contains(said, "more records of a log") != more {
+							return fmt.Errorf("the status says %q", said)
+						}
+						return nil
+					})
+				}
+				if awaitNotes(true, false); end == "it is forgotten" {
+					st.must(reader.ForgetStore(st.within(serviceLimit), third.Name))
+				} else {
+					boot()
+				}
+				awaitNotes(false, written)
 			})
 		})
 	}

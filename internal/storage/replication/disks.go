@@ -126,7 +126,7 @@ func (rm *Manager) refillOpenSegments(ctx context.Context, v files.Volume, subje
 }
 
 // makesUpForEarlierDisks reports whether every volume has been found to do without the disks that a node has left.
-// That takes in the volumes that went to other nodes while it was away. No record says which those are, so all that are moving count.
+// That takes in the volumes that went to other nodes while it was away. No record says which those are, so all that lack copies count.
 func (rm *Manager) makesUpForEarlierDisks(view *files.View, n *files.Node) bool {
 	return !view.StandsIn(n) && !slices.ContainsFunc(view.Volumes, func(v files.Volume) bool {
 		found := rm.findingOf(v)
@@ -136,7 +136,7 @@ func (rm *Manager) makesUpForEarlierDisks(view *files.View, n *files.Node) bool 
 		case slices.Contains(v.Nodes[:], n):
 			return !found.fills(n)
 		}
-		return v.Former != nil && found.rebuilding
+		return found.rebuilding
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -144,6 +145,14 @@ func (rm *Manager) resting(s *subject) bool {
 	defer rm.mu.Unlock()
 	found := rm.findings[s.name.File.Volume]
 	return found != nil && s.sound() == 0 && time.Now().Before(found.failures[s.name].retry)
+}
+
+// refused reports whether a member has put off a file's repair again and again, as one does that has too little room for it.
+func (rm *Manager) refused(s *subject) bool {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	f := cmp.Or(rm.findings[s.name.File.Volume], new(finding)).failures[s.name]
+	return errs.Is(f.err, errs.Busy) && f.last.Sub(f.first) >= shortestRest
 }
 
 // NoteVerified is told of each file in the bucket that a check has read through. Nothing else finds damage there.

@@ -44,6 +44,9 @@ func (rm *Manager) keepHealing(ctx context.Context) {
 	defer jobs.Wait()
 	for backoff.Sleep(ctx, askedRest) == nil {
 		s := rm.collectUsage(ctx)
+		if tails, err := rm.term.Tails(ctx); err == nil { // No sweep may run while their node is away.
+			rm.tails.Store(&tails)
+		}
 		rm.findCutOff(ctx, s)
 		rm.confirmReplaceable(ctx, s)
 		rm.rearrange(ctx, s)
@@ -83,7 +86,7 @@ func (rm *Manager) startJobs(ctx context.Context, s *usageReport, jobs *sync.Wai
 func (rm *Manager) plan(vl *volumeListing, v files.Volume, subjects []*subject) *job {
 	j := &job{volume: v, strays: map[*files.Node][]storefmt.Name{}, settled: v.Former != nil && !v.AllUnconfirmed()}
 	for i, n := range v.Keepers() {
-		if vl.listings[i].err != nil && (i < registry.Copies || !rm.gone(n)) {
+		if vl.listings[i].err != nil && !rm.gone(n) {
 			j.settled = false
 		}
 	}
@@ -93,7 +96,7 @@ func (rm *Manager) plan(vl *volumeListing, v files.Volume, subjects []*subject) 
 		switch {
 		case s.open():
 		case s.uneven || lacking && s.mendable():
-			j.settled = false
+			j.settled = j.settled && rm.asWholeAsItCanBe(s)
 			if s.uneven || slices.ContainsFunc(v.Nodes[:], s.wants) {
 				j.repairs = append(j.repairs, s)
 			}
@@ -113,6 +116,13 @@ func (rm *Manager) plan(vl *volumeListing, v files.Volume, subjects []*subject) 
 	j.repairs = slices.Clone(j.repairs[:min(len(j.repairs), maxJobFiles)])
 	clear(vl.listings)
 	return j
+}
+
+// asWholeAsItCanBe reports whether two members have a file, and the third cannot take it. The volume may then move on.
+// The former member's copy stays until there are three others.
+func (rm *Manager) asWholeAsItCanBe(s *subject) bool {
+	without := slices.DeleteFunc(slices.Clone(s.nodes[:registry.Copies]), func(n *files.Node) bool { return s.faultOn(n) == "" && !n.Unconfirmed() })
+	return !s.uneven && len(without) == 1 && s.lackedBy(without[0]) && (without[0].Condition().Full || rm.gone(without[0]) || rm.refused(s))
 }
 
 // mendable reports whether there is anything to mend from. A file can be pieced

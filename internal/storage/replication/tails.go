@@ -89,8 +89,14 @@ func (rm *Manager) examine(ctx context.Context, n *files.Node, t *registry.Tail)
 }
 
 func (rm *Manager) reportTails(to *wire.Status) {
+	view, told := rm.files.View(), map[string]bool{}
 	for _, t := range *rm.tails.Load() {
 		if t.Records == 0 {
+			if n := view.Node(t.Node); n != nil && !told[t.Node] && !n.Forgotten() && (n.Disk == t.Disk || n.Unconfirmed()) {
+				told[t.Node] = true
+				to.Tell(fmt.Sprintf("logs were recovered without the disk of %s, which has yet to be read: "+
+					"if the other disks have lost their last writes, only that one can show it", t.Node))
+			}
 			continue
 		}
 		found := fmt.Sprintf("%s came back with %d more records of a log than were recovered, and keeps them in data/%v%s until you remove that file",
