@@ -119,7 +119,7 @@ func (b *Bucket) Try(ctx context.Context) error {
 	err := b.tryListing(ctx, inParts+"-listed/", made[2:])
 	if err == nil {
 		if err = b.tryParts(ctx, inParts); err != nil {
-			err = fmt.Errorf("large files need uploads in parts: %w", err)
+			err = fmt.Errorf("large files need uploads in parts of %d MiB: %w", partBytes>>20, err)
 		}
 	}
 	if err != nil {

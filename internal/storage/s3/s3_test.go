@@ -200,6 +200,20 @@ func BenchmarkReadsFromAFarStore(b *testing.B) {
 	b.ReportMetric(took[len(took)*99/100].Seconds()*1000, "p99-ms")
 }
 
+func TestBugATrialRefusesAStoreThatLimitsTheSizeOfRequests(t *testing.T) {
+	server, b := start(t)
+	server.Set(func(w http.ResponseWriter, r *http.Request, pass func(http.ResponseWriter)) {
+		if r.ContentLength >= 8<<20 {
+			http.Error(w, "too large", http.StatusRequestEntityTooLarge)
+		} else {
+			pass(w)
+		}
+	})
+	if err := b.Try(t.Context()); !strings.Contains(fmt.Sprint(err), "8 MiB") {
+		t.Errorf("it gives %v", err)
+	}
+}
+
 func TestATrialOutlastsADeleteThatFailsOnce(t *testing.T) {
 	server, b := start(t)
 	var failed atomic.Bool

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -142,10 +143,11 @@ func (b *Bucket) tryParts(ctx context.Context, name string) error {
 		}
 		return err
 	}
-	if err := dropped.send(part); err != nil {
-		return b.explain("writing", name, err)
+	err := b.explain("writing", name, dropped.send(make([]byte, partBytes))) // No request is larger.
+	if dropped.id == "" {
+		return err
 	}
-	return b.Abort(ctx, name, dropped.id)
+	return cmp.Or(err, b.Abort(ctx, name, dropped.id))
 }
 
 // Unfinished returns the names of the uploads in parts that are under way or were given
