@@ -32,7 +32,7 @@ func Recover(ctx context.Context, name, dir string, mayBeEmpty bool, change func
 		return "", err
 	}
 	if c.hasAside() && !c.storedAsVoter() { // It was stopped while it caught up from the others.
-		if err := errors.Join(offline.Discard(dir), offline.Rename(c.asideDir(), dir)); err != nil {
+		if err := c.takeBack(); err != nil {
 			return "", err
 		}
 	}
@@ -53,6 +53,20 @@ func Recover(ctx context.Context, name, dir string, mayBeEmpty bool, change func
 		return "", err
 	}
 	return FinishRecovery(dir)
+}
+
+// takeBack undoes putAside.
+func (c MemberConfig) takeBack() error {
+	if err := offline.Discard(c.Dir); err != nil {
+		return err
+	}
+	if !offline.Exists(c.Dir) {
+		return offline.Rename(c.asideDir(), c.Dir)
+	}
+	if err := offline.Refill(c.Dir, c.asideDir()); err != nil {
+		return err
+	}
+	return offline.Discard(c.asideDir())
 }
 
 // These follow the name of a member's folder, for the data that Recover is making, and for that which it has made.

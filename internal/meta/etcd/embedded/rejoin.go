@@ -326,12 +326,12 @@ func (c MemberConfig) rejoin(ctx context.Context, others *etcd.Client) (startPla
 // makes way only for other data.
 func (c MemberConfig) putAside() error {
 	if c.hasAside() && !c.hasData() {
-		return os.RemoveAll(c.Dir)
+		return offline.Discard(c.Dir)
 	}
 	if err := os.RemoveAll(c.asideDir()); err != nil {
 		return err
 	}
-	return offline.Rename(c.Dir, c.asideDir()) // A power cut must not give a removed member its data back.
+	return offline.Move(c.Dir, c.asideDir()) // A power cut must not give a removed member its data back.
 }
 
 // awaitKnown waits until the others list this member's new ID. etcd takes the list of the

@@ -1,8 +1,6 @@
 package embedded
 
 import (
-	"os"
-
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/terntables/tern/internal/meta/etcd/offline"
@@ -14,17 +12,10 @@ const foundingTerm = 1
 // DiscardUnbegun empties the folder of a member that was stopped while it founded a cluster, before it had voted or heard from
 // a leader. Such a member has promised nothing to anyone, and may never get a quorum. Data that is in any doubt is left alone.
 func (c MemberConfig) DiscardUnbegun() error {
-	discarded := c.Dir + ".unbegun"
-	if err := os.RemoveAll(discarded); err != nil {
-		return err
-	}
 	if c.Join || c.hasAside() || !c.hasData() || !c.unbegun() {
 		return nil
 	}
-	if err := offline.Rename(c.Dir, discarded); err != nil {
-		return err
-	}
-	return os.RemoveAll(discarded)
+	return offline.Discard(c.Dir)
 }
 
 func (c MemberConfig) unbegun() bool {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // Exists reports whether there is a file or a folder at a path.
@@ -16,16 +17,56 @@ func Exists(path string) bool {
 	return err == nil
 }
 
-// Discard removes a folder, if it exists. A crash leaves all of it under its name, or none.
+// Discard removes a folder, if it exists. A crash leaves all of it under its name, or none. A mount point or a link is only emptied.
 func Discard(dir string) error {
 	trash := dir + ".trash"
 	if err := os.RemoveAll(trash); err != nil || !Exists(dir) {
 		return err
 	}
-	if err := Rename(dir, trash); err != nil {
+	if moved, err := tryRename(dir, trash); err != nil {
 		return err
+	} else if !moved {
+		return empty(dir)
 	}
 	return os.RemoveAll(trash)
+}
+
+// Move is Rename, except that a mount point or a link stays where it is, and is emptied once its copy is whole.
+func Move(from, to string) error {
+	if moved, err := tryRename(from, to); moved || err != nil {
+		return err
+	}
+	if err := CopyFolder(from, to); err != nil {
+		return err
+	}
+	return empty(from)
+}
+
+// tryRename reports false for a mount point or a link.
+func tryRename(from, to string) (moved bool, _ error) {
+	if _, err := os.Readlink(from); err == nil {
+		return false, nil
+	}
+	if err := Rename(from, to); !errors.Is(err, syscall.EBUSY) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
+// empty durably removes what is in a member's folder. etcd's own data goes first, and at once.
+func empty(dir string) error {
+	if err := Discard(filepath.Join(dir, "member")); err != nil {
+		return err
+	}
+	old, err := os.ReadDir(dir)
+	for _, entry := range old {
+		if path := filepath.Join(dir, entry.Name()); !entry.IsDir() {
+			err = errors.Join(err, os.Remove(path))
+		} else if entry.Name() != lostAndFound {
+			err = errors.Join(err, Discard(path))
+		}
+	}
+	return errors.Join(err, SyncPath(dir))
 }
 
 // Rename is durable.
@@ -80,13 +121,7 @@ const lostAndFound = "lost+found"
 
 // Refill durably replaces what is in a folder by a copy of what is in another. If it is cut short, it must be repeated.
 func Refill(dir, from string) error {
-	old, err := os.ReadDir(dir)
-	for _, entry := range old {
-		if entry.Name() != lostAndFound {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
-		}
-	}
-	if err != nil {
+	if err := empty(dir); err != nil {
 		return err
 	}
 	incoming := filepath.Join(dir, "incoming")
