@@ -92,15 +92,34 @@ func (m *masterNode) runWithOutsideEtcd(ctx context.Context) error {
 	}
 	m.answerCalls(ctx)
 	m.init.Running(registry.New(store))
-	// Nobody can tell here whether that etcd has been restored from a snapshot.
-	if err := proposeTimeline(ctx, store); err != nil {
-		return err
+	if !m.anotherLeads(ctx, registry.New(store)) { // Nobody can tell here whether that etcd has been restored from a snapshot.
+		if err := proposeTimeline(ctx, store); err != nil {
+			return err
+		}
 	}
 	reg, err := m.await(ctx, m.follow(store, continuity.FollowerConfig{Tallies: true, CopyMeant: m.config.ConfirmCopy}))
 	if err != nil {
 		return err
 	}
 	return m.serve(ctx, reg, nil, nil, datadir.PlaceWithout(m.Etcd))
+}
+
+// anotherLeads reports whether a master is seen at work in these very records. Its key alone may have been restored with them,
+// and servers too advance the time. But only a leader raises clock.Record.Heard.
+func (m *masterNode) anotherLeads(ctx context.Context, reg *registry.Registry) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second) // A leader publishes the time four times meanwhile.
+	defer cancel()
+	leaders, err := reg.MirrorLeader(ctx)
+	if err != nil || !slices.ContainsFunc(leaders.All(), func(l registry.Leader) bool { return l.Name != m.Name && l.Version >= registry.Oldest }) {
+		return false
+	}
+	first, err := reg.Watermark(ctx)
+	for retry := new(backoff.Backoff); err == nil && retry.Wait(ctx) == nil; {
+		if now, err := reg.Watermark(ctx); err == nil && now.Heard > first.Heard {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
