@@ -821,3 +821,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2311](2311-b311-repairs-overran-a-capacity.md) B311: repairs of logs took a node beyond its capacity
 - [2291](2291-b291-a-full-node-stopped-moves.md) B291: a full node that lacked files stopped moves and drains
 - [2393](2393-b393-two-disks-lose-the-same-writes.md) B393: a log was ended without one disk in silence
+- [2423](2423-b423-a-bucket-that-limits-requests.md) B423: a bucket that limits the size of requests was adopted
+- [2422](2422-b422-a-master-could-not-rejoin-from-a-mount-point.md) B422: a master whose `etcd` folder was a mount point could not rejoin
+- [2280](2280-b280-a-standby-master-stopped-the-cluster.md) B280: a standby master that started stopped the cluster
+- [2302](2302-b302-the-first-masters-folder-did-not-recover.md) B302: the folder of the master that stopped first did not recover

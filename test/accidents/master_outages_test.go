@@ -37,7 +37,7 @@ func TestBugAStandbyMasterThatStartsStopsTheCluster(t *testing.T) {
 	c.launch("master2", c.flags["master1"]...)
 	c.wait(10 * time.Second)
 	if err := c.scans("t"); err != nil {
-		testkit.KnownBug(t, 280)("every scan has failed for %v: %v", timeout, err)
+		t.Errorf("every scan has failed for %v: %v", timeout, err)
 	}
 }
 
@@ -107,9 +107,5 @@ func TestBugTheFolderOfTheMasterThatStoppedFirstDoesNotRecover(t *testing.T) {
 	}
 	c.must("recovering", c.command(c.ctx, "recover-master", c.dir(status.Leader)).Run())
 	c.start(status.Leader)
-	if err = c.scans("t"); err != nil && strings.Contains(err.Error(), "a master refuses to serve from these records") {
-		testkit.KnownBug(t, 302)("every scan has failed for %v: %v", timeout, err)
-		return
-	}
-	c.must("a scan", err)
+	c.must("a scan", c.scans("t"))
 }

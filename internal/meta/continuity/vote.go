@@ -29,6 +29,7 @@ func (f *Follower) consider(ctx context.Context, s *followerState, masters regis
 		objection = fmt.Sprintf("the storage node %s already belongs to cluster %s: give the masters back their folders", f.Name, s.cluster)
 	case foreign: // A node that was pointed at these masters by mistake has no say.
 		return fmt.Errorf("the masters are starting another cluster (%s, and this node's is %s)", masters.Cluster, s.cluster)
+	case f.Votes && masters.Recovers(s.seen) && !masters.HasLost(s.seen):
 	case f.Remember != nil && masters.Cause != timeline.AcceptedLoss && !masters.Holds(s.seen) && !f.mayForget(*s, masters):
 		objection = f.objection(*s, masters)
 		// The masters have served without this node since, so to stop them now would save nothing. It casts no vote.
@@ -51,7 +52,7 @@ func (f *Follower) consider(ctx context.Context, s *followerState, masters regis
 		vote.Addr, vote.InTouch = f.Addr, s.inTouch(masters)
 		vote.RanOn = s.served && !s.copied && masters.JustBefore(s.followed.Current)
 		vote.Copied, vote.Unmarked = s.copied && f.Copied, s.copied && f.Unmarked
-		if masters.Cause == timeline.AcceptedLoss && f.Saved != nil && !vote.Empty {
+		if (masters.Cause == timeline.AcceptedLoss || masters.Recovers(s.seen)) && f.Saved != nil && !vote.Empty {
 			if err := f.offerAll(ctx, masters, &vote); err != nil {
 				return err
 			}
@@ -87,7 +88,7 @@ func (f *Follower) tally(ctx context.Context, s *followerState, masters registry
 		return err
 	}
 	waited := time.Since(s.proposedAt)
-	if masters.Cause == timeline.AcceptedLoss {
+	if masters.Overrules(votes) {
 		// Only the nodes that vote are overruled, and only their copies are used. So wait while more are arriving.
 		if len(votes) != s.votes {
 			s.votes, s.lastVoteAt = len(votes), time.Now()
@@ -123,7 +124,7 @@ func (f *Follower) confirm(ctx context.Context, masters registry.Identity, next 
 		return errors.New("this master has no records of its own: stop it, and run 'tern recover-master --accept-loss' again")
 	}
 	var last []kv.Op
-	if masters.Cause == timeline.AcceptedLoss {
+	if masters.Overrules(votes) {
 		var err error
 		if last, err = snapshot.Restore(ctx, f.raw.kv, masters, voters, votes); err != nil {
 			return err

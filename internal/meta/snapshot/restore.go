@@ -286,7 +286,7 @@ func Restore(ctx context.Context, store kv.Store, on registry.Identity, voters [
 	}
 	report := chosen.report()
 	lacksSome := slices.ContainsFunc(votes, func(v timeline.Vote) bool { return !on.Holds(v.Seen) })
-	if lacksSome && (!found || !latest) && revokeTokens(want) {
+	if on.Cause == timeline.AcceptedLoss && lacksSome && (!found || !latest) && revokeTokens(want) {
 		report += ". All tokens have been revoked, since these records may lack a revocation: make new ones, with --certs"
 	}
 	for _, other := range copies { // The bucket has the last mark that was left, even if that was after a recovery which is now undone.

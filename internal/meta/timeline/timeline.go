@@ -206,6 +206,18 @@ func (e Ended) hasStamp(seen Position) bool {
 	return e.Stamp == 0 || seen.Stamp <= e.Stamp && !e.Quiet.Excludes(seen)
 }
 
+// Recovers reports whether a proposed Recovery has every stamp that a node has seen, and so all that was acknowledged.
+func (h History) Recovers(seen Position) bool {
+	ended, ok := h.find(seen.Timeline)
+	return h.Cause == Recovery && ok && ended.ID == h.Past[len(h.Past)-1].ID && ended.Stamp != 0 && seen.Stamp != 0 && ended.hasStamp(seen)
+}
+
+// Overrules reports whether the proposed timeline goes on without revisions that voters may have seen. It then takes a saved copy of the records.
+func (h History) Overrules(votes []Vote) bool {
+	sawMore := func(v Vote) bool { return h.Recovers(v.Seen) && !h.Holds(v.Seen, 0, 0) }
+	return h.Cause == AcceptedLoss || slices.ContainsFunc(votes, sawMore)
+}
+
 // WentOnWithout reports whether a timeline that has since ended was confirmed after that of
 // a Position, and the records lack no stamp that the node has seen.
 func (h History) WentOnWithout(seen Position) bool {

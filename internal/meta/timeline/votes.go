@@ -179,7 +179,7 @@ func (h History) Tally(voters []Voter, votes []Vote, waited time.Duration) (_ Hi
 	case silent:
 		enough = enough && waited >= minorityWait
 	}
-	if h.Cause == AcceptedLoss { // The nodes with the latest records may be newer than the folder, and so not among the voters.
+	if h.Overrules(votes) { // The nodes with the latest records may be newer than the folder, and so not among the voters.
 		enough = enough && waited >= minorityWait
 	}
 	if h.Cause == Restart && MostlyCopies(voters, votes) && !remarked(votes, MasterCopied) { // Every master needs time to make its remark.
@@ -229,11 +229,12 @@ func (h History) confirm(voters []Voter, votes []Vote) History {
 		return h
 	}
 	var furthest int64
+	overrules := h.Overrules(votes)
 	for _, v := range votes {
 		h.Generation, furthest = max(h.Generation, v.Seen.Generation), max(furthest, v.Seen.Revision)
 	}
 	h.Generation++
-	if h.Cause == AcceptedLoss {
+	if overrules {
 		h.Overruled = Overruled{Generation: h.Generation, Revision: max(h.Overruled.Revision, furthest)}
 	}
 	return h
