@@ -4,15 +4,18 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/files"
 )
 
 // drain only marks a node in etcd, and says what is left on it. The loops that move
@@ -129,6 +132,9 @@ func (l *leader) removeMaster(ctx context.Context, request *wire.NodeName) (*rpc
 		_ = backoff.Sleep(ctx, wait)
 		_, err = l.canRemove(ctx, request.Name)
 	}
+	if err == nil && running {
+		err = l.requireOthersKnown(ctx, request.Name)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -137,6 +143,26 @@ func (l *leader) removeMaster(ctx context.Context, request *wire.NodeName) (*rpc
 	}
 	l.Log.Info("removed a master", "event", "admin", "master", request.Name, "why", "tern remove-master")
 	return nil, nil
+}
+
+// requireOthersKnown fails unless most storage nodes know of a master that is to stay. Any other node can learn of it from those.
+func (l *leader) requireOthersKnown(ctx context.Context, leaving string) error {
+	ctx, cancel := context.WithTimeout(ctx, tellTimeout)
+	defer cancel()
+	staying := l.master.Members.AddrsWithout(leaving)
+	nodes := slices.DeleteFunc(slices.Clone(l.Files.View().Nodes), (*files.Node).Lost)
+	unaware := parallel.Map(len(nodes), nodes, func(n *files.Node) string {
+		known, err := wire.EtcdMembers.Call(ctx, l.Pool, n.Addr, &rpc.None{})
+		if errs.Is(err, errs.Unimplemented) || err == nil && slices.ContainsFunc(*known, func(addr string) bool { return slices.Contains(staying, addr) }) {
+			return ""
+		}
+		return n.Name
+	})
+	if unaware = slices.DeleteFunc(unaware, func(name string) bool { return name == "" }); 2*len(unaware) > len(nodes) {
+		return errs.New(errs.Precondition, "these storage nodes may know of no master but %s: %.200s. Bring them back first, or stop that master",
+			leaving, strings.Join(unaware, ", "))
+	}
+	return nil
 }
 
 func (l *leader) canRemove(ctx context.Context, name string) (running bool, _ error) {

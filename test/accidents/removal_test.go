@@ -3,6 +3,7 @@ package accidents
 import (
 	"encoding/json"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/terntables/tern"
@@ -26,4 +27,22 @@ func TestBugADeadMasterCountsTowardsTheQuorum(t *testing.T) {
 		}
 	}
 	c.mustServe()
+}
+
+// Nodes that are paused have heard of no master that was added meanwhile, however long the removal waits.
+func TestBugNoMasterIsRemovedWhileMostStorageNodesMayKnowNoOther(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{masters: 3})
+	status, err := connectClient(c).Status(c.ctx)
+	c.must("asking who leads", err)
+	leaving := slices.DeleteFunc(slices.Clone(threeMasters), func(name string) bool { return name == status.Leader })[0]
+	_, err = c.run(timeout, nil, "safe-to-stop", leaving, "--wait", "50s")
+	c.must("waiting for all masters", err)
+	c.signal(syscall.SIGSTOP, "store1", "store2")
+	if out, err := c.run(timeout, nil, "remove-master", leaving); err == nil {
+		t.Fatalf("with two storage nodes paused, it says %q", out)
+	}
+	c.signal(syscall.SIGCONT, "store1", "store2")
+	_, err = c.run(timeout, nil, "remove-master", leaving)
+	c.must("removing the master", err)
 }

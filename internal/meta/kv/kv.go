@@ -114,6 +114,8 @@ const FollowEvery = 5 * time.Second
 type Members interface {
 	// Names lists them in order, as far as this process has heard.
 	Names() []string
+	// AddrsWithout lists where clients reach the voters other than one.
+	AddrsWithout(name string) []string
 	// Remove takes one out for good. After an error the outcome is unknown.
 	Remove(ctx context.Context, name string) error
 }

@@ -22,6 +22,16 @@ func (m *Member) Names() (names []string) {
 	return names
 }
 
+// AddrsWithout implements kv.Members.
+func (m *Member) AddrsWithout(name string) (addrs []string) {
+	for _, member := range m.etcd.Server.Cluster().VotingMembers() {
+		if nameOf(member) != name && len(member.ClientURLs) > 0 {
+			addrs = append(addrs, etcd.HostPort(member.ClientURLs[0]))
+		}
+	}
+	return addrs
+}
+
 // Remove implements kv.Members.
 func (m *Member) Remove(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, etcd.CallTimeout)
