@@ -826,3 +826,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2280](2280-b280-a-standby-master-stopped-the-cluster.md) B280: a standby master that started stopped the cluster
 - [2302](2302-b302-the-first-masters-folder-did-not-recover.md) B302: the folder of the master that stopped first did not recover
 - [2424](2424-b424-a-master-was-removed-unasked.md) B424: `remove-master` did not ask whether nodes knew another master
+- [2198](2198-b198-a-lost-offsite-log-can-be-given-up.md) B198: a lost object of off-site log could not be given up

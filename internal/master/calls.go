@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/master/balancer"
@@ -12,7 +13,6 @@ import (
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/monitor"
 	"github.com/terntables/tern/internal/master/offsitemgr"
-	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/master/tables"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -68,8 +68,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.Move, balancerOf, (*balancer.Balancer).Move)
 	handle(m, calls, wire.Merge, balancerOf, (*balancer.Balancer).Merge)
 
-	serverMgrOf := func(l *leader) *servermgr.Manager { return l.serverMgr }
-	handle(m, calls, wire.AcceptLoss, serverMgrOf, (*servermgr.Manager).AcceptLoss)
+	handle(m, calls, wire.AcceptLoss, self, (*leader).acceptLoss)
 
 	watcherOf := func(l *leader) *monitor.Watcher { return l.watcher }
 	handle(m, calls, monitor.GetOverview, watcherOf, (*monitor.Watcher).Overview)
@@ -161,6 +160,14 @@ func (l *leader) check(ctx context.Context, _ *rpc.None) (*wire.CheckReply, erro
 		reply.Problems = append(reply.Problems, "a restore from an off-site copy may have yet to make its tables: tern offsite status says more")
 	}
 	return reply, err
+}
+
+// acceptLoss takes the name of a server, or the URL of an off-site copy.
+func (l *leader) acceptLoss(ctx context.Context, request *wire.NodeName) (*rpc.None, error) {
+	if strings.Contains(request.Name, "://") {
+		return nil, l.offsite.AcceptLoss(ctx, request.Name)
+	}
+	return l.serverMgr.AcceptLoss(ctx, request)
 }
 
 func (l *leader) forgetStore(ctx context.Context, request *wire.NodeName) (*rpc.None, error) {

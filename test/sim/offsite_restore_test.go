@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/base/backoff"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/cluster/offsite"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -230,17 +228,14 @@ func TestARestoreGoesOnOnceItsLostLogIsPutBack(t *testing.T) {
 func TestBugALostOffsiteLogCannotBeGivenUp(t *testing.T) {
 	simulateSites(t, calm(), onRequest, func(s *sites) {
 		site, _, _ := s.foundWithoutLogs()
-		ctx := site.within(serviceLimit)
-		err := backoff.Until(ctx, func() error {
-			for _, server := range site.servers {
-				_ = site.admin.AcceptLoss(ctx, server.Name) // Not each has such tablets.
+		site.must(site.admin.AcceptLoss(site.within(serviceLimit), s.url))
+		site.eventually(repairLimit, func(context.Context) error { return site.awaitRestore() })
+		rows, err := site.readRecorded(recordedTable)
+		site.must(err)
+		for key, row := range rows {
+			if row.count != 1 || len(row.receipts) != 1 {
+				t.Errorf("row %d should have just the write that was flushed, and is %v", key, row)
 			}
-			return site.awaitRestore()
-		})
-		if err != nil && strings.Contains(err.Error(), "/logs/") && strings.Contains(err.Error(), "is missing") {
-			testkit.KnownBug(t, 198)("the restore does not end: %v", err)
-		} else {
-			site.must(err)
 		}
 	})
 }

@@ -117,6 +117,7 @@ func (a *app) acceptLossCommand() *cobra.Command {
 and the storage nodes that it names will never return. Run 'tern forget-store' on those first.
 If every copy of a record in the middle of that log is damaged or gone, it gives up that record
 and the sound ones after it: the rest of its segment (up to 32 MiB), or of the catalog's log.
+Given an off-site copy's URL for SERVER, it gives up the objects of log that a restore cannot read.
 ACKNOWLEDGED WRITES THAT ONLY THEY HAD ARE LOST, and this cannot be undone.`,
 		Example: "  tern accept-loss server-2",
 	}

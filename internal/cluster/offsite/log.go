@@ -3,6 +3,7 @@ package offsite
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
@@ -106,7 +107,7 @@ func ImportedSegments(ctx context.Context, reg *registry.Registry, fc *files.Cli
 // was restored from the record's own, and leaves out those of other tables.
 func ReadImported(ctx context.Context, reg *registry.Registry, fc *files.Client, seg registry.Segment, each func(ids.Position, []byte) error) error {
 	source, folder, err := openSource(ctx, reg, fc, seg.File.Volume)
-	if err != nil {
+	if err != nil || slices.Contains(source.GivenUp, seg.File.Seq) {
 		return err
 	}
 	chunk := Chunk{Object: Object{Kind: Logs, Writer: seg.File.Writer, Seq: seg.File.Seq}, First: seg.First, Last: seg.Last}
@@ -124,6 +125,15 @@ func ReadImported(ctx context.Context, reg *registry.Registry, fc *files.Client,
 		renamed = append(record.AppendHeader(renamed[:0]), record.Cells...)
 		return each(position, renamed)
 	}))
+}
+
+// CheckChunk reads one through.
+func (f Folder) CheckChunk(ctx context.Context, c Chunk) error {
+	object, err := f.read(ctx, c.Object.String())
+	if err != nil {
+		return err
+	}
+	return f.blame(c.Object.String(), c.Records(object, func(ids.Position, []byte) error { return nil }))
 }
 
 // openSource reads the record afresh, since a restore that is resumed changes its tables.

@@ -172,7 +172,7 @@ func (in *importer) requireLogs(ctx context.Context, tables []schema.Table, piec
 	for table := range pieces {
 		for _, p := range pieces[table] {
 			for _, chunk := range in.parts[p.part].Log {
-				if p.After < min(chunk.Last, in.parts[p.part].Through) {
+				if p.After < min(chunk.Last, in.parts[p.part].Through) && !slices.Contains(in.source.GivenUp, chunk.Object.Seq) {
 					needs[chunk.Object] = need{table, p.Span}
 				}
 			}

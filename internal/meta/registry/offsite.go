@@ -74,6 +74,8 @@ type Source struct {
 	Pin, Original string
 	Pinned        bool `json:",omitzero"`
 	Released      bool `json:",omitzero"`
+	// GivenUp has the Seq of each object of log that a person has given up.
+	GivenUp []uint64 `json:",omitzero"`
 	// Parent, unless it is zero, is a source whose own cluster had this one as the volume Was.
 	Parent ids.Volume `json:",omitzero"`
 	Was    ids.Volume `json:",omitzero"`
