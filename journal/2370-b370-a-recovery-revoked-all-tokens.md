@@ -10,12 +10,13 @@ A roll's stamp waits for no saved copy, and looks like that of a revocation. Sin
 
 ## Fix
 
-Only in part. An acknowledged revocation is in two copies, so one disk that is gone cannot hide it. With two gone the tokens are still revoked, since to keep them could make a revoked one good. That needs stamps that tell a roll from a command.
+An acknowledged revocation is in two copies, so one disk that is gone cannot hide it. That left the case of two disks.
+So a storage node now keeps, with its stamp, when the tokens last changed. A later stamp than the copy revokes them only if that is later too, or is not known.
 
 ## Test
 
-`snapshot.TestBugARecoveryWithAllSaversRevokesTheTokens`, with an expected failure for two disks.
+`snapshot.TestBugARecoveryWithAllSaversRevokesTheTokens`.
 
 ## Cost
 
-None.
+One more read of etcd for a stamp, and for a storage node that sees a new one. The name of the `seen` file has one more number, which earlier versions pass over.

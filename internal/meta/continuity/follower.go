@@ -368,8 +368,12 @@ func (f *Follower) follow(ctx context.Context, s followerState, masters registry
 	if s.seen.Generation == masters.Generation {
 		tick = max(tick, s.seen.Tick)
 	}
+	tokensBefore := s.seen.TokensBefore
+	if f.Votes && (s.seen.Stamp != int64(masters.Stamp) || s.seen.Generation != masters.Generation) {
+		tokensBefore = f.raw.tokensBefore(ctx)
+	}
 	s.seen = timeline.Position{Generation: masters.Generation, Timeline: masters.Current, Revision: int64(masters.Revision), Tick: tick}
-	s.seen.Stamp, s.seen.Mark = int64(masters.Stamp), masters.Quiet.LastMark()
+	s.seen.Stamp, s.seen.Mark, s.seen.TokensBefore = int64(masters.Stamp), masters.Quiet.LastMark(), tokensBefore
 	f.required.enter(masters.Current, masters.Revision)
 	if entering {
 		s.entered = time.Now()

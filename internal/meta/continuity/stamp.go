@@ -68,12 +68,22 @@ func (g *guard) Stamp(ctx context.Context) (timeline.Position, error) {
 		if stamp.Revision != 0 {
 			p := timeline.Position{Generation: s.followed.Generation, Timeline: s.followed.Current, Quiet: registry.QuietOf(stamp)}
 			p.Revision, p.Stamp, p.Mark = int64(stamp.Revision), int64(stamp.Revision), p.Quiet.LastMark()
+			p.TokensBefore = g.records.tokensBefore(ctx)
 			return p, nil
 		}
 		if err := g.CheckMasters(ctx); err != nil {
 			return timeline.Position{}, err
 		}
 	}
+}
+
+// tokensBefore returns timeline.Position.TokensBefore for a stamp that was written before the call.
+func (r records) tokensBefore(ctx context.Context) int64 {
+	changed, err := r.TokensChanged(ctx)
+	if err != nil {
+		return 0
+	}
+	return int64(changed) + 1
 }
 
 // stampAfter returns a stamp that was written during the call, in the timeline that s follows. Its revision is zero if that has ended.
@@ -134,7 +144,9 @@ func (g *guard) stampAfter(ctx context.Context, s *followerState) (kv.Entry, err
 	return other, nil
 }
 
-func (g *guard) LastStamp() timeline.Position { return g.follower.withTold(g.follower.last.Load().seen) }
+func (g *guard) LastStamp() timeline.Position {
+	return g.follower.withTold(g.follower.last.Load().seen)
+}
 
 func (g *guard) CheckStamp(ctx context.Context, seen timeline.Position) error {
 	if seen.Timeline != g.follower.last.Load().followed.Current { // A vote has judged the earlier ones.
@@ -206,7 +218,7 @@ func (f *Follower) withTold(seen timeline.Position) timeline.Position {
 	if told := f.told.Load(); told != nil && told.Timeline == seen.Timeline {
 		seen.Revision = max(seen.Revision, told.Revision)
 		if told.Stamp > seen.Stamp {
-			seen.Stamp, seen.Mark = told.Stamp, told.Mark
+			seen.Stamp, seen.Mark, seen.TokensBefore = told.Stamp, told.Mark, told.TokensBefore
 		}
 	}
 	return seen

@@ -306,7 +306,7 @@ var ErrNoCopy = errors.New("this master has no records of its own, and no storag
 
 // awaitHolders fails until the storage nodes that some records know of have had their say. The folder alone may know too few.
 // If a node has a stamp beyond at, that means all of them: the three that were to save a copy may have been replaced, or stood in for.
-// It reports whether the latest copy was on offer: those three have voted and at most one disk is gone, or two of them have and there is no such stamp.
+// It reports whether the latest tokens were on offer: those three have voted and at most one disk is gone, or two of them have and no such stamp may follow a change of tokens.
 func awaitHolders(on registry.Identity, values map[string]string, at point, votes []timeline.Vote) (latest bool, _ error) {
 	stores, volumes := valuesUnder[registry.Store](values, keyspace.StoresPrefix), valuesUnder[registry.Volume](values, keyspace.VolumesPrefix)
 	voters := registry.VotersOf(stores, volumes)
@@ -332,9 +332,10 @@ func awaitHolders(on registry.Identity, values map[string]string, at point, vote
 			informed++
 		}
 	}
-	beyond := slices.ContainsFunc(votes, func(v timeline.Vote) bool {
+	isBeyond := func(v timeline.Vote) bool {
 		return !on.Holds(v.Seen) && cmp.Or(cmp.Compare(v.Seen.Generation, at.Generation), cmp.Compare(v.Seen.Stamp, int64(at.Revision))) > 0
-	})
+	}
+	beyond := slices.ContainsFunc(votes, isBeyond)
 	if !beyond {
 		silent = silentSavers
 	}
@@ -342,9 +343,12 @@ func awaitHolders(on registry.Identity, values map[string]string, at point, vote
 		return false, fmt.Errorf("these storage nodes may have the latest copy of the masters' records, and have not voted: %s. "+
 			"Start them on their own disks, or run 'tern forget-store' on those that are gone for good", strings.Join(silent, ", "))
 	}
+	tokensBeyond := slices.ContainsFunc(votes, func(v timeline.Vote) bool {
+		return isBeyond(v) && (v.Seen.Generation != at.Generation || v.Seen.TokensBefore == 0 || v.Seen.TokensBefore-1 > int64(at.Revision))
+	})
 	// Nodes whose disks are gone may have stood in. But one alone never had the only copy of an acknowledged change.
 	gone := slices.DeleteFunc(slices.Clone(votes), func(v timeline.Vote) bool { return !v.Empty && !v.Excused })
-	return informed == registry.Copies && len(gone) < registry.Quorum || informed > registry.Copies/2 && !beyond, nil
+	return informed == registry.Copies && len(gone) < registry.Quorum || informed > registry.Copies/2 && !tokensBeyond, nil
 }
 
 // valuesUnder decodes the values under a prefix, in order of key. It leaves out any that is damaged.

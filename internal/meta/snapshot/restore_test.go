@@ -391,9 +391,14 @@ func check(err error) {
 	}
 }
 
-// B370: all three savers vote, and one has the stamp of a log's roll, which waits for no copy. Nobody has revoked a token.
+// B370: all three savers vote, and one has the stamp of a log's roll, which waits for no copy. The tokens go only if that may follow a revocation.
 func TestBugARecoveryWithAllSaversRevokesTheTokens(t *testing.T) {
-	for _, gone := range []string{"", "d", "d e"} {
+	for _, c := range []struct {
+		gone         string
+		tokensBefore int64
+		kept         bool
+	}{{"", 0, true}, {"d", 0, true}, {"d e", 41, true}, {"d e", 42, false}, {"d e", 0, false}} {
+		gone := c.gone
 		ctx, store := t.Context(), memkv.New()
 		r := registry.New(store)
 		on := proposeALoss(ctx, r)
@@ -409,7 +414,7 @@ func TestBugARecoveryWithAllSaversRevokesTheTokens(t *testing.T) {
 			ops = append(ops, keyspace.Put(keyspace.StoresPrefix+name, registry.Store{Name: name, Domain: name}))
 			vote := timeline.Vote{Node: name, Timeline: on.Current, Offers: name == "a", Excused: strings.Contains(gone, name)}
 			if !vote.Excused {
-				vote.Seen = timeline.Position{Timeline: on.Past[0].ID, Revision: 41, Stamp: 41}
+				vote.Seen = timeline.Position{Timeline: on.Past[0].ID, Revision: 41, Stamp: 41, TokensBefore: c.tokensBefore}
 			}
 			votes = append(votes, vote)
 		}
@@ -418,12 +423,8 @@ func TestBugARecoveryWithAllSaversRevokesTheTokens(t *testing.T) {
 		}
 		check(Offer(ctx, store, on, "a", 0, saved.encode()))
 		check(r.ReplaceHistory(ctx, on, on.History, must(Restore(ctx, store, on, nil, votes))...))
-		fail := t.Errorf
-		if gone == "d e" {
-			fail = testkit.KnownBug(t, 370)
-		}
-		if len(must(r.Tokens(ctx))) == 0 {
-			fail("without the disks of %q, the token is revoked", gone)
+		if kept := len(must(r.Tokens(ctx))) > 0; kept != c.kept {
+			t.Errorf("in the case %+v, kept is %v", c, kept)
 		}
 	}
 }

@@ -37,6 +37,8 @@ type Position struct {
 	// Stamp is like Tick, for the key that any node writes after a change that must not be lost unnoticed. Only storage nodes keep it on their disks.
 	Stamp int64 `json:",omitzero"`
 	Mark  Mark  `json:",omitzero"` // That stamp's.
+	// TokensBefore, unless it is zero, is a revision from which no token was changed until that stamp.
+	TokensBefore int64 `json:",omitzero"`
 	// Quiet is set only in a stamp that is handed to a storage node.
 	Quiet Quiet `json:",omitzero"`
 }

@@ -24,6 +24,9 @@ const bornInfix = ".born-"
 
 func seenName(p timeline.Position, born string) string {
 	name := fmt.Sprintf(seenFormat, p.Generation, uint64(p.Timeline), p.Revision, p.Tick, p.Stamp, p.Mark)
+	if p.TokensBefore != 0 {
+		name += fmt.Sprint(".", p.TokensBefore)
+	}
 	if born != "" {
 		name += bornInfix + born
 	}
@@ -49,7 +52,7 @@ func FollowerConfig(folder disk.FS, birth func(name string) string) (continuity.
 			hasBirths = birth(e.Name) != ""
 		}
 		var p timeline.Position
-		fields, _ := fmt.Sscanf(e.Name, seenFormat, &p.Generation, &p.Timeline, &p.Revision, &p.Tick, &p.Stamp, &p.Mark)
+		fields, _ := fmt.Sscanf(e.Name, seenFormat+".%d", &p.Generation, &p.Timeline, &p.Revision, &p.Tick, &p.Stamp, &p.Mark, &p.TokensBefore)
 		if fields >= 4 && p.After(c.Seen) {
 			c.Seen, c.Unpinned, current = p, !strings.HasSuffix(e.Name, pinnedSuffix), e.Name
 		}
