@@ -24,8 +24,8 @@ func (m *Member) Names() (names []string) {
 
 // AddrsWithout implements kv.Members.
 func (m *Member) AddrsWithout(name string) (addrs []string) {
-	for _, member := range m.etcd.Server.Cluster().VotingMembers() {
-		if nameOf(member) != name && len(member.ClientURLs) > 0 {
+	for _, member := range m.etcd.Server.Cluster().Members() {
+		if nameOf(member) != name && !member.IsLearner && len(member.ClientURLs) > 0 {
 			addrs = append(addrs, etcd.HostPort(member.ClientURLs[0]))
 		}
 	}
