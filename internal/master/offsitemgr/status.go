@@ -128,6 +128,7 @@ func (m *Manager) Measure(report metrics.Report) {
 	if s.AgeS != nil && !s.MayBeOlder {
 		age = *s.AgeS
 	}
-	report("tern_offsite_age_seconds", "Since the newest complete point of the off-site copy began. It is infinite until there is one, and after an outage of all machines.", age)
+	report("tern_offsite_age_seconds",
+		"Since the newest complete point of the off-site copy began. It is infinite until there is one, and after an outage of all machines.", age)
 	report("tern_offsite_interval_seconds", "The time between two points of the off-site copy.", s.Every.Seconds())
 }

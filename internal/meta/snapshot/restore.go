@@ -306,7 +306,8 @@ var ErrNoCopy = errors.New("this master has no records of its own, and no storag
 
 // awaitHolders fails until the storage nodes that some records know of have had their say. The folder alone may know too few.
 // If a node has a stamp beyond at, that means all of them: the three that were to save a copy may have been replaced, or stood in for.
-// It reports whether the latest tokens were on offer: those three have voted and at most one disk is gone, or two of them have and no such stamp may follow a change of tokens.
+// It reports whether the latest tokens were on offer: those three have voted and at most one disk is gone,
+// or two of them have and no such stamp may follow a change of tokens.
 func awaitHolders(on registry.Identity, values map[string]string, at point, votes []timeline.Vote) (latest bool, _ error) {
 	stores, volumes := valuesUnder[registry.Store](values, keyspace.StoresPrefix), valuesUnder[registry.Volume](values, keyspace.VolumesPrefix)
 	voters := registry.VotersOf(stores, volumes)

@@ -138,8 +138,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	core := leaseGuard{zapcore.NewCore(encoder, zapcore.AddSync(lines), m.logLevel), m.leads}
 	logger := zap.New(core, zap.WithPanicHook(fatalHook{c, zapcore.WriteThenPanic}), zap.WithFatalHook(fatalHook{c, zapcore.WriteThenFatal}))
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger.Named("etcd"))
-	options := append(survivingRemoval(), m.checkingRequirements()...)
-	options = append(options, m.countingFailedTransactions())
+	options := append(append(survivingRemoval(), m.countingFailedTransactions()), m.checkingRequirements()...)
 	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), grpc.InTapHandle(m.gate))
 	cfg.InitialClusterToken = cmp.Or(how.token, cfg.InitialClusterToken)
 	added := how.addedTo != ""
