@@ -112,8 +112,16 @@ func (b *batch) token() string { return b.calls[0].Authorization }
 
 // hold keeps a call until the reader has caught up, since it may turn out to be a small write, or to have been cancelled.
 func (c *connection) hold(a arrival) bool {
-	if !c.caller.Known.Load() || a.Size() > maxHeldHeaderBytes {
+	if c.meter != nil && !c.meter.lifted.Load() { // The reader goes on only once this call is answered.
 		return false
+	}
+	// A connection's calls mostly have the same long headers, of which one copy is held.
+	if a.Size() > maxHeldHeaderBytes {
+		if c.heldBytes += a.Share(&c.heldHeader); c.heldBytes > 2*grpcconn.MaxHeaderBytes {
+			c.CaughtUp()
+			c.heldBytes = a.Size()
+		}
+		c.heldHeader = a.Header
 	}
 	c.held = append(c.held, a)
 	return true
@@ -125,8 +133,9 @@ func (c *connection) CaughtUp() {
 		return
 	}
 	silent := 0
+	c.heldBytes, c.heldHeader = 0, grpcconn.Header{}
 	c.held = slices.DeleteFunc(c.held, func(a arrival) bool {
-		if !a.method.merged || !a.Plain() {
+		if !a.method.merged || !a.Plain() || !c.caller.Known.Load() || a.Size() > maxHeldHeaderBytes {
 			c.serveAlone(a)
 			return true
 		}

@@ -54,14 +54,22 @@ func TestBugCancelledCallsAreReadSlowly(t *testing.T) {
 }
 
 func TestASmallWriteThatIsReadWithItsCancellationIsNotServed(t *testing.T) {
-	checkCancelledCallsAreNotServed(t, pb.Bigtable_PingAndWarm_FullMethodName)
+	checkCancelledCallsAreNotServed(t, true, "y", pb.Bigtable_PingAndWarm_FullMethodName)
 }
 
 func TestACallThatIsNeverMergedIsNotServedIfReadWithItsCancellation(t *testing.T) {
-	checkCancelledCallsAreNotServed(t)
+	checkCancelledCallsAreNotServed(t, true, "y")
 }
 
-func checkCancelledCallsAreNotServed(t *testing.T, mergedMethods ...string) {
+func TestBugCancelledCallsAreServedBeforeAnySuccess(t *testing.T) {
+	checkCancelledCallsAreNotServed(t, false, "y")
+}
+
+func TestBugCancelledCallsWithLongHeadersAreServed(t *testing.T) {
+	checkCancelledCallsAreNotServed(t, true, strings.Repeat("y", 2*maxHeldHeaderBytes))
+}
+
+func checkCancelledCallsAreNotServed(t *testing.T, known bool, token string, mergedMethods ...string) {
 	synctest.Test(t, func(t *testing.T) {
 		var served atomic.Int32
 		l := bufconn.Listen(1 << 20)
@@ -86,16 +94,19 @@ func checkCancelledCallsAreNotServed(t *testing.T, mergedMethods ...string) {
 			flush()
 		}
 		testkit.Check(t, framer.WriteSettings())
-		callAlone(1) // The caller is now known.
+		if known {
+			callAlone(1)
+			testkit.Equal(t, "the first call was served", served.Swap(0), 1)
+		}
 		id := uint32(3)
 		for range 5 * grpcconn.MaxCalls { // If they were not ended, the last call would be refused.
-			testkit.Check(t, sendCall(framer, id, "x", "y"))
+			testkit.Check(t, sendCall(framer, id, "authorization", token))
 			testkit.Check(t, framer.WriteData(id, true, make([]byte, 5)))
 			testkit.Check(t, framer.WriteRSTStream(id, http2.ErrCodeCancel))
 			flush()
 			id += 2
 		}
 		callAlone(id)
-		testkit.Equal(t, "the calls that were served", served.Load(), 2)
+		testkit.Equal(t, "the calls that were served", served.Load(), 1)
 	})
 }

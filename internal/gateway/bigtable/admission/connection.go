@@ -93,12 +93,14 @@ type connection struct {
 	grpc  *grpcconn.Conn
 	meter *meter // Nil without TLS.
 
-	starting chan struct{} // Has an element for each call that has a goroutine, and whose caller is yet to be identified.
-	held     []arrival     // Calls that have yet to be looked at, or whose requests have yet to come. Only the reader uses it.
-	batch    *batch        // The one that its small writes are joining, or nil.
-	lags     atomic.Bool   // See maxPingWait.
-	unread   unread
-	backlog  atomic.Pointer[backlog] // The latest. Nil until the process or the reading has paused.
+	starting   chan struct{}   // Has an element for each call that has a goroutine, and whose caller is yet to be identified.
+	held       []arrival       // Calls that have yet to be looked at, or whose requests have yet to come. Only the reader uses it.
+	heldHeader grpcconn.Header // Of the last of those that have long headers,
+	heldBytes  int             // and what all such headers take.
+	batch      *batch          // The one that its small writes are joining, or nil.
+	lags       atomic.Bool     // See maxPingWait.
+	unread     unread
+	backlog    atomic.Pointer[backlog] // The latest. Nil until the process or the reading has paused.
 
 	mu    sync.Mutex // Guards the fields below.
 	calls int        // Those that hold anything.

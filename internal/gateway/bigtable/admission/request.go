@@ -87,7 +87,7 @@ func (c *call) admit(encoded []byte, request proto.Message) error {
 			return err
 		}
 	}
-	if len(encoded) > c.uncountedBytes(request) {
+	if len(encoded) > c.uncountedBytes() {
 		n := countFields(encoded, request.ProtoReflect().Descriptor(), protowire.DefaultRecursionLimit)
 		if n > maxFields {
 			return errs.New(errs.Invalid, "the request has over %d fields: send less at once", maxFields)
@@ -110,10 +110,7 @@ func (c *call) admit(encoded []byte, request proto.Message) error {
 }
 
 // uncountedBytes returns the size up to which a request's fields need no room.
-func (c *call) uncountedBytes(request proto.Message) int {
-	if _, ok := request.(selfDecoding); ok { // It keeps little more than its cells.
-		return countedBytes
-	}
+func (c *call) uncountedBytes() int {
 	if c.read != nil { // They are few, and must not wait for writes.
 		return smallBytes
 	}

@@ -41,11 +41,9 @@ const (
 	smallBytes      = 16 << 10
 	// maxFields does the same for the fields of requests that have over fewFields, since a
 	// field of two bytes can be a hundred when decoded. No request may have more: the
-	// most mutations that one may have take a million. Counting them in a batch
-	// of under countedBytes would cost too much.
-	maxFields    = 2 << 20
-	fewFields    = 512
-	countedBytes = 256 << 10
+	// most mutations that one may have take a million.
+	maxFields = 2 << 20
+	fewFields = 512
 	// Writes queue for long. So reads have a reserve of calls, of bytes and of fields, which is this fraction of each limit.
 	readsShare = 8
 	// maxAnswerBytes is how much may wait to be read before those that have stalled

@@ -14,10 +14,12 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
 
@@ -63,6 +65,22 @@ func TestBugSmallRequestsWithManyFieldsNeedNoRoom(t *testing.T) {
 	testkit.Equal(t, "many fields", status.Code(err), codes.Aborted)
 	_, err = c.PingAndWarm(t.Context(), &pb.PingAndWarmRequest{AppProfileId: strings.Repeat("x", 8000)})
 	testkit.Check(t, err)
+}
+
+type selfDecoded struct{ *pb.MutateRowsRequest }
+
+func (selfDecoded) Decode(_ []byte, admit func() bool) error { admit(); return nil }
+
+// An entry of empty mutations is fifty times as large when decoded.
+func TestBugTheFieldsOfASmallBatchNeedNoRoom(t *testing.T) {
+	s := NewServer(nil, nil, metrics.NewCalls(nil, "gateway"))
+	defer s.Stop()
+	encoded, err := proto.Marshal(&pb.MutateRowsRequest{Entries: []*pb.MutateRowsRequest_Entry{{Mutations: make([]*pb.Mutation, 100_000)}}})
+	testkit.Check(t, err)
+	c := &call{server: s, ctx: t.Context(), arrival: arrival{Stream: new(grpcconn.Stream)}}
+	c.Method = pb.Bigtable_MutateRows_FullMethodName
+	testkit.Check(t, c.decode(encoded, selfDecoded{new(pb.MutateRowsRequest)}))
+	testkit.Equal(t, "it holds room for its fields", slices.Contains(c.rooms, s.fields), true)
 }
 
 func TestCallsGiveBackTheirPlaces(t *testing.T) {

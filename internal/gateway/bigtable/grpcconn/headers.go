@@ -47,6 +47,19 @@ func (h *Header) Size() int {
 	return len(h.Method) + len(h.Authorization) + len(h.UserAgent) + len(h.Encoding) + len(h.Features) + len(h.ResourcePrefix) + len(h.Library)
 }
 
+// Share makes the values that equal another's use its memory. It returns the size of the rest.
+func (h *Header) Share(other *Header) int {
+	share := func(own *string, theirs string) int {
+		if *own != theirs {
+			return len(*own)
+		}
+		*own = theirs
+		return 0
+	}
+	return share(&h.Method, other.Method) + share(&h.Authorization, other.Authorization) + share(&h.UserAgent, other.UserAgent) +
+		share(&h.Encoding, other.Encoding) + share(&h.Features, other.Features) + share(&h.ResourcePrefix, other.ResourcePrefix) + share(&h.Library, other.Library)
+}
+
 // headerBlock is a call whose headers are being decoded.
 type headerBlock struct {
 	Header
