@@ -827,3 +827,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2302](2302-b302-the-first-masters-folder-did-not-recover.md) B302: the folder of the master that stopped first did not recover
 - [2424](2424-b424-a-master-was-removed-unasked.md) B424: `remove-master` did not ask whether nodes knew another master
 - [2198](2198-b198-a-lost-offsite-log-can-be-given-up.md) B198: a lost object of off-site log could not be given up
+- [2087](2087-b87-turns-by-token.md) B87: a token's slow filters kept others from very large rows
+- [2435](2435-b435-cancelled-calls-with-long-headers.md) B435: a flood of cancelled calls could still hold up a connection's writes

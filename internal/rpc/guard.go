@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"github.com/terntables/tern/internal/rpc/access"
 )
 
 // Guarded is a connection whose caller may not make every call. The server finds
@@ -51,7 +53,11 @@ func (s *session) find(head []byte) (*method, error) {
 
 func (s *session) authorize(ctx context.Context, method string, request any) (context.Context, error) {
 	if guard, ok := s.Conn.(Guarded); ok {
-		return guard.Authorize(ctx, method, request)
+		ctx, err := guard.Authorize(ctx, method, request)
+		if err == nil {
+			s.token = access.CallerOf(ctx).Identity()
+		}
+		return ctx, err
 	}
 	return ctx, nil
 }

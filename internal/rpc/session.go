@@ -51,6 +51,7 @@ type session struct {
 	method   *method        // Of the call under way. Nil if there is none, or it is unknown.
 	charged  *budget.Budget // Has the bytes of that call's request, unless they are few.
 	reserved bool           // That call holds some of port.memory.
+	token    string         // The identity of that call's, once it is authorized.
 	lent     *[]byte        // What Peer.Buffer gave to that call's handler, or nil.
 	watching chan struct{}  // Closed when onHangUp has done with the reader. Usually nil.
 	early    bool           // Bytes of the next call had come when watching was set.
@@ -278,7 +279,7 @@ func Large(ctx context.Context) bool { return ctx.Value(largeKey{}) != nil }
 func (s *session) withAccount(ctx context.Context) context.Context {
 	return charge.To(ctx, &charge.Account{Reserve: func(bytes int64) error {
 		s.reserved = true
-		if err := s.port.memory.Grow(ctx, &s.caller, bytes); err != nil {
+		if err := s.port.memory.GrowAs(ctx, s.token, &s.caller, bytes); err != nil {
 			return err
 		}
 		s.port.heap.Pace(int(bytes))

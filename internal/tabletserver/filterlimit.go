@@ -30,11 +30,12 @@ var errFilterTooSlow = errs.New(errs.Precondition, "the filter has worked on one
 // filtersAtWork counts those that were working at their last tick. They share the cores of the process.
 var filtersAtWork atomic.Int64
 
-// limitedFilter is the filter of a read, which has only so much time. Waits for storage, for the caller and for cores that
+// limitedFilter is that of a read or a conditional write, which has only so much time. Waits for storage, for the caller and for cores that
 // other filters have do not count, since the error is final: the client would otherwise send the same filter again.
 type limitedFilter struct {
 	block.Cursor // The filter's input, once it has one.
 	program      *filter.Program
+	fixed        bool // Its cells earn it no more time.
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 
@@ -104,7 +105,7 @@ func (f *limitedFilter) Next() (block.Span, error) {
 	f.working.Store(false)
 	defer f.working.Store(true)
 	span, err := f.Cursor.Next()
-	if err == nil && span.To > span.From {
+	if err == nil && span.To > span.From && !f.fixed {
 		bytes := int64(span.Block.Size()) * int64(span.To-span.From) / int64(span.Block.Len())
 		f.left.Add(bytes * int64(time.Second) / slowestFilterBytesPerS)
 	}

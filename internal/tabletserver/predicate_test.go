@@ -55,3 +55,12 @@ func TestSlowStorageIsNotThePredicatesFault(t *testing.T) {
 		}
 	})
 }
+
+// It has had only a small part of a core.
+func TestBugAPredicateAmongManyFiltersFailsForGood(t *testing.T) {
+	const others = 1 << 20
+	filtersAtWork.Add(others)
+	defer filtersAtWork.Add(-others)
+	_, err := matchWithin(t, "(?:.*a){100}b", &oneCell{value: bytes.Repeat([]byte("a"), 256<<10)}, 50*time.Millisecond)
+	testkit.Check(t, err)
+}

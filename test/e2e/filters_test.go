@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"context"
-	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -22,17 +21,17 @@ import (
 // One read at a time may take more memory than the budget has, and this one's filter needs hours.
 func TestBugASlowFilterKeepsOthersFromLargeRows(t *testing.T) {
 	testkit.Slow(t)
-	readAmongSlowFilters(t, 1, t.Errorf)
+	readAmongSlowFilters(t, 1)
 }
 
-// What is left of B87. Each of these reads is ended in time, but another of them is nearly always next.
+// B87. Each of these reads is ended in time, and another of them is always waiting.
 func TestBugManySlowFiltersKeepOthersFromLargeRows(t *testing.T) {
 	testkit.Slow(t)
-	readAmongSlowFilters(t, 16, testkit.KnownBug(t, 87))
+	readAmongSlowFilters(t, 16)
 }
 
 // If there are several slow callers, each sends its read again when that has ended.
-func readAmongSlowFilters(t *testing.T, callers int, keptOut testkit.Errorf) {
+func readAmongSlowFilters(t *testing.T, callers int) {
 	r := newRig(struct{ testing.TB }{t}, local.Options{Secure: true, Servers: 1})
 	table, value := r.client.Table(rigTable), bytes.Repeat([]byte("a"), 32<<20)
 	for _, row := range []string{"theirs", "ours"} {
@@ -70,10 +69,8 @@ func readAmongSlowFilters(t *testing.T, callers int, keptOut testkit.Errorf) {
 	within, stop := context.WithTimeout(ctx, 45*time.Second)
 	defer stop()
 	_, refusal := table.Get(within, []byte("ours"))
-	if errors.Is(refusal, context.DeadlineExceeded) || refusal != nil && strings.Contains(refusal.Error(), "need much memory") {
-		keptOut("another large row could not be read: %v", refusal)
-	} else {
-		r.must(refusal)
+	if refusal != nil {
+		t.Errorf("another large row could not be read: %v", refusal)
 	}
 }
 

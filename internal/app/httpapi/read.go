@@ -71,7 +71,7 @@ func (a *api) accountOf(c *call) *charge.Account {
 	return &charge.Account{
 		Reserve: func(bytes int64) error {
 			defer budget.ProcessHeap.Pace(int(bytes))
-			return a.memory.Grow(c.ctx, &c.caller, bytes)
+			return a.memory.GrowAs(c.ctx, access.CallerOf(c.ctx).Identity(), &c.caller, bytes)
 		},
 		Release: func() { a.memory.Release(&c.caller) },
 	}

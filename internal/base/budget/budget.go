@@ -115,6 +115,7 @@ type Budget struct {
 	outsize *Budget
 	// reserve is for TakeSoon, also on top of the limit. It may be nil.
 	reserve *Budget
+	turns   turns
 
 	mu       sync.Mutex // Guards the fields below.
 	held     map[*Caller]amounts
@@ -223,6 +224,11 @@ func (b *Budget) Wanted() bool {
 // between them, and none get enough to finish. So one at a time goes on top of it, and may then take any amount.
 // It must not overlap another Grow for the same caller.
 func (b *Budget) Grow(ctx context.Context, c *Caller, amount int64) error {
+	return b.GrowAs(ctx, "", c, amount)
+}
+
+// GrowAs is Grow for a caller that has a token. Tokens take turns on top.
+func (b *Budget) GrowAs(ctx context.Context, token string, c *Caller, amount int64) error {
 	if b.outsize.holds(c) > 0 {
 		return nil
 	}
@@ -230,12 +236,13 @@ func (b *Budget) Grow(ctx context.Context, c *Caller, amount int64) error {
 	if !large && b.tryTake(c, r, amount) {
 		return nil
 	}
-	if b.outsize.tryTake(c, r, 1) {
+	if b.turns.allow(token) && b.outsize.tryTake(c, r, 1) {
+		b.turns.granted(token)
 		b.Owe(c, 0) // So that Release looks there.
 		return nil
 	}
 	if large {
-		return b.Take(ctx, c, b.half()+1)
+		return b.takeTop(ctx, token, c)
 	}
 	if b.holds(c) == 0 {
 		return b.Take(ctx, c, amount)
@@ -244,7 +251,7 @@ func (b *Budget) Grow(ctx context.Context, c *Caller, amount int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	onTop := make(chan error)
 	go func() {
-		err := b.Take(ctx, c, b.half()+1)
+		err := b.takeTop(ctx, token, c)
 		if err == nil {
 			cancel()
 		}

@@ -105,7 +105,7 @@ func Checking(ctx context.Context, table string) (_ context.Context, end func())
 			holder.Known.Store(c.caller.Known.Load())
 		}
 		defer c.server.heap.Pace(int(bytes))
-		return c.server.memory.Grow(ctx, holder, bytes)
+		return c.server.memory.GrowAs(ctx, tokenOf(c.Stream), holder, bytes)
 	}
 	return charge.To(ctx, &charge.Account{Reserve: reserve}), func() {
 		if holder != nil {

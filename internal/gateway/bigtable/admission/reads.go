@@ -83,7 +83,7 @@ func newRead(c *call) *read {
 
 // reserve takes room for large cells and rows. A long scan gives it back after each answer of a server, so that others have their turn.
 func (r *read) reserve(bytes int64) error {
-	if err := r.call.server.memory.Grow(r.ctx, &r.call.caller, bytes); err != nil {
+	if err := r.call.server.memory.GrowAs(r.ctx, tokenOf(r.call.Stream), &r.call.caller, bytes); err != nil {
 		return err
 	}
 	r.call.server.heap.Pace(int(bytes))
