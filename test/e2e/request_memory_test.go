@@ -441,3 +441,18 @@ func TestBugReadsOfLargeCellsAreNotBounded(t *testing.T) {
 		}
 	})
 }
+
+func TestBugTheLargestRowTakesAServerOverItsMemory(t *testing.T) {
+	testkit.Slow(t)
+	r, server := swellRig(t)
+	gateway := bigtablepb.NewBigtableClient(r.gatewayOf(server, r.token("caller", api.Grants{Write: []string{rigTable}})))
+	request := &bigtablepb.MutateRowRequest{TableName: "projects/p/instances/i/tables/" + rigTable, RowKey: []byte("row")}
+	for i, size := range []int{cell.MaxValueBytes, cell.MaxValueBytes, 55 << 20} {
+		set := &bigtablepb.Mutation_SetCell{FamilyName: "f", ColumnQualifier: []byte{byte(i)}, Value: noise(i, size)}
+		request.Mutations = append(request.Mutations, &bigtablepb.Mutation{Mutation: &bigtablepb.Mutation_SetCell_{SetCell: set}})
+	}
+	r.must(backoff.Until(r.ctx, func() error { _, err := gateway.MutateRow(r.ctx, request); return err }))
+	if peak := peakMemory(t, server.PID); peak > statedBytes {
+		testkit.KnownBug(t, 436)("the server took %d MiB, and may take %d", peak>>20, statedBytes>>20)
+	}
+}
