@@ -14,7 +14,7 @@ An independent test of limits and rights sent `locate` with a stretch and `Ahead
 
 ## Test
 
-`TestALookUpOfANegativeNumberOfTabletsIsRefused`. For the whole kind, `TestNoExtremeFieldInAClientsRequestHarmsAServer` gives extreme values to every field of the clients' requests, by reflection, so a new field joins by itself. It does not reach the masters' handlers.
+`TestALookUpOfANegativeNumberOfTabletsIsRefused`. For the whole kind, `TestNoExtremeRequestEndsANode` gives extreme values to every field of the clients' requests, by reflection, so a new field joins by itself. It does not reach the masters' handlers.
 
 ## Cost
 

@@ -14,7 +14,7 @@ Every packed type of a message (`Shares`, `ShareOutcomes`, `Cuts`) decodes throu
 
 ## Test
 
-`TestAPackedFieldThatComesAsAListIsRefused`, and a quarter of the requests of `TestNoExtremeFieldInAClientsRequestHarmsAServer`.
+`TestAPackedFieldThatComesAsAListIsRefused`, and a quarter of the requests of `TestNoExtremeRequestEndsANode`.
 
 ## Cost
 

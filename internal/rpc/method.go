@@ -3,6 +3,8 @@ package rpc
 import (
 	"context"
 	"io"
+	"reflect"
+	"sync"
 
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
@@ -34,6 +36,7 @@ func (m Method[Request, Reply]) Call(ctx context.Context, pool *Pool, addr strin
 // Handle has s answer the method with f. A nil reply stands for an empty one.
 func (m Method[Request, Reply]) Handle(s *Server, f func(context.Context, *Request) (*Reply, error)) {
 	s.register(string(m), m.handler(f))
+	requestTypes.Store(string(m), reflect.TypeFor[Request]())
 }
 
 // HandleLong is Handle for calls that are supervised from the start. See Server.Supervise.
@@ -89,6 +92,16 @@ func (m Stream[Request]) Handle(s *Server, f func(context.Context, *Request, *Pe
 		return peer.last, err
 	})
 	s.methods[string(m)].stream = true
+	requestTypes.Store(string(m), reflect.TypeFor[Request]())
+}
+
+var requestTypes sync.Map
+
+// RequestType returns that of a method which this process handles. By it a new method joins the random tests of all.
+func RequestType(method string) reflect.Type {
+	found, _ := requestTypes.Load(method)
+	t, _ := found.(reflect.Type)
+	return t
 }
 
 // accept parses a request, and sees that its caller may make it.

@@ -58,8 +58,8 @@ func startFuzzed(f *testing.F) *rig {
 	return r
 }
 
-func FuzzCalls(f *testing.F) {
-	r := startFuzzed(f)
+// allSamples is samples, with those for backups and a storage node. They name the node's disk by a stand-in.
+func (r *rig) allSamples() (map[string]any, storerpc.Node, storerpc.To) {
 	mirror, err := r.Registry.MirrorStores(r.ctx)
 	r.must(err)
 	stores := mirror.All()
@@ -80,10 +80,17 @@ func FuzzCalls(f *testing.F) {
 		string(wire.CreateToken):  access.Token{Name: "t", Grants: access.Grants{Read: []string{"*"}}},
 		string(wire.CreateBackup): wire.CreateBackupRequest{Name: "b", Table: "target", Expires: 1 << 60},
 		string(wire.ReadBackup):   wire.ReadBackupRequest{Name: "b", ID: 9, Range: keys.Single(key(1))},
+		string(wire.CheckHistory): wire.HistoryRequest{Seen: r.Registry.Seen()},
 		string(wire.RestoreTable): wire.RestoreTableRequest{Name: "other", Backup: "b"},
 	} {
 		samples[method] = request
 	}
+	return samples, store, disk
+}
+
+func FuzzCalls(f *testing.F) {
+	r := startFuzzed(f)
+	samples, store, disk := r.allSamples()
 	var targets [][2]string
 	for _, addr := range []string{r.Masters[0].Addr, r.Servers[0].Addr, store.Addr} {
 		methods, err := rpc.Methods.Call(r.ctx, r.pool, addr, &rpc.None{})
@@ -132,8 +139,8 @@ func FuzzPages(f *testing.F) {
 	})
 }
 
-func FuzzGateway(f *testing.F) {
-	conn := startFuzzed(f).gateway()
+// gatewaySamples returns each method of the Bigtable API, with a request.
+func gatewaySamples(f testing.TB) (paths []string, requests []proto.Message) {
 	const mutations = `{set_cell{family_name:"f" timestamp_micros:1000 value:"v"}}`
 	samples := map[protoreflect.Name]string{
 		"ReadRows": `table_name:"$T" rows{row_keys:"a" row_ranges{start_key_open:"0" end_key_closed:"1"}} rows_limit:2 reversed:true
@@ -151,7 +158,6 @@ func FuzzGateway(f *testing.F) {
 		"CreateBackup":         `parent:"$I/clusters/c" backup_id:"b" backup{source_table:"$T" expire_time{seconds:1}}`,
 		"ListBackups":          `parent:"$I/clusters/c"`, "RestoreTable": `parent:"$I" table_id:"r" backup:"$I/clusters/c/backups/b"`,
 	}
-	var paths []string
 	for _, service := range []protoreflect.ServiceDescriptor{
 		bigtablepb.File_google_bigtable_v2_bigtable_proto.Services().Get(0), adminpb.File_google_bigtable_admin_v2_bigtable_table_admin_proto.Services().Get(0),
 	} {
@@ -162,10 +168,19 @@ func FuzzGateway(f *testing.F) {
 			if err := prototext.Unmarshal([]byte(text), request); err != nil {
 				f.Fatal(err)
 			}
-			encoded, _ := proto.Marshal(request)
-			f.Add(uint8(len(paths)), encoded)
+			requests = append(requests, request)
 			paths = append(paths, fmt.Sprintf("/%s/%s", service.FullName(), m.Name()))
 		}
+	}
+	return paths, requests
+}
+
+func FuzzGateway(f *testing.F) {
+	conn := startFuzzed(f).gateway()
+	paths, requests := gatewaySamples(f)
+	for i, request := range requests {
+		encoded, _ := proto.Marshal(request)
+		f.Add(uint8(i), encoded)
 	}
 	f.Fuzz(func(t *testing.T, method uint8, encoded []byte) {
 		ctx, cancel := context.WithTimeout(t.Context(), fuzzTimeout)

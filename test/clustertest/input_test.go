@@ -135,6 +135,10 @@ func TestPaddingInABlockIsNotLogged(t *testing.T) {
 func (r *rig) sendRaw(addr, method string, request []byte) error {
 	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
 	defer cancel()
+	return r.sendRawUnder(ctx, addr, method, request)
+}
+
+func (r *rig) sendRawUnder(ctx context.Context, addr, method string, request []byte) error {
 	call, err := rpc.Stream[verbatim](method).Open(ctx, r.pool, addr, new(verbatim(request)))
 	if err != nil {
 		return err
