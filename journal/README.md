@@ -830,3 +830,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2087](2087-b87-turns-by-token.md) B87: a token's slow filters kept others from very large rows
 - [2435](2435-b435-cancelled-calls-with-long-headers.md) B435: a flood of cancelled calls could still hold up a connection's writes
 - [2436](2436-b436-memory-that-no-budget-counts.md) B436: the largest row takes a server over its memory limit
+- [2431](2431-b431-a-volume-was-listed-in-one-call.md) B431: a large volume had to be listed in one call

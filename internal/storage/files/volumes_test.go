@@ -53,7 +53,13 @@ func TestBugTheRoomOfUnstampedVolumesLetsWritesIn(t *testing.T) {
 // B108. The replication manager repairs, collects and checks only what it can list.
 func TestBugAVolumeOfAMillionFilesCannotBeListed(t *testing.T) {
 	testkit.Slow(t)
-	const count = 1<<20 + 1
+	listsAVolumeOf(t, 1<<20+1)
+}
+
+// B431. A volume that takes several calls to list.
+func TestThePagesOfAListingHaveEveryFile(t *testing.T) { listsAVolumeOf(t, 70_000) }
+
+func listsAVolumeOf(t *testing.T, count int) {
 	f := start(t, 3)
 	n := f.Nodes[0]
 	n.Kill()

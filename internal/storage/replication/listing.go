@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	// callTimeout lets a node list a volume, or delete deleteBatch files.
+	// pageFiles is about how many files a node lists in one call, which is 2 MB.
+	pageFiles = 1 << 16
+	// callTimeout lets a node list those, or delete deleteBatch files.
 	callTimeout = 10 * time.Second
 	// copyTimeout lets a slow node wait its turn and then read the largest file.
 	copyTimeout = 30 * time.Minute
@@ -39,16 +41,18 @@ func (rm *Manager) list(ctx context.Context, n *files.Node, volume ids.Volume) l
 	if !n.Running() {
 		return listing{err: errDown}
 	}
-	ctx, cancel := rm.whileRunning(ctx, n, callTimeout)
-	defer cancel()
-	reply, err := storerpc.List.Call(ctx, rm.files.Pool(), n.Addr, &storerpc.ListRequest{To: n.To, Volume: volume, InParts: true})
-	if err != nil {
-		return listing{err: err}
-	}
-	entries := make(map[storefmt.Name]storerpc.Entry, len(reply.Entries))
-	for _, part := range append(reply.More, reply.Entries) {
-		for _, e := range part {
-			entries[e.Name] = e
+	count := rm.latest.Load().volumes[volume].files
+	entries, pages := make(map[storefmt.Name]storerpc.Entry, count), uint64(count/pageFiles+1)
+	for page := range pages {
+		ctx, cancel := rm.whileRunning(ctx, n, callTimeout)
+		reply, err := storerpc.List.Call(ctx, rm.files.Pool(), n.Addr, &storerpc.ListRequest{To: n.To, Volume: volume, InParts: true, Page: page, Pages: pages})
+		if cancel(); err != nil {
+			return listing{err: err}
+		}
+		for _, part := range append(reply.More, reply.Entries) {
+			for _, e := range part {
+				entries[e.Name] = e
+			}
 		}
 	}
 	return listing{entries: entries}

@@ -52,7 +52,7 @@ type Manager struct {
 	roundDue notify.Signal
 	latest   atomic.Pointer[usageReport]
 	doomed   atomic.Pointer[map[ids.File]bool] // By the latest Delete, and so not worth repairing.
-	tails    atomic.Pointer[[]registry.Tail]   // As of the latest sweep.
+	tails    atomic.Pointer[[]registry.Tail]   // As of the latest round or sweep.
 
 	mu   sync.Mutex         // Guards the fields below.
 	owed map[ids.Volume]int // Repairs still to do, for each volume that is being worked on.

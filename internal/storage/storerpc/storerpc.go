@@ -202,11 +202,16 @@ type ListRequest struct {
 	To
 	Volume  ids.Volume
 	InParts bool `cbor:",omitempty"` // The caller knows ListReply.More.
+	// Unless Pages is zero, only one of so many pages is wanted. Each file is on one, whatever others come and go. Cluster version 5 lists all.
+	Page  uint64 `cbor:",omitempty"`
+	Pages uint64 `cbor:",omitempty"`
 }
 
 // Covers reports whether the request asks about a file.
 func (r *ListRequest) Covers(name storefmt.Name) bool {
-	return name.File.Volume == r.Volume || r.Volume == 0 && name.Segment
+	const scatter = 0x9e3779b97f4a7c15 // Writers take the volumes in turn, so the numbers in one have a stride.
+	page := (name.File.Seq + uint64(name.File.Writer)) * scatter >> 32 % max(r.Pages, 1)
+	return page == r.Page && (name.File.Volume == r.Volume || r.Volume == 0 && name.Segment)
 }
 
 // Entry describes a node's copy of a file.
