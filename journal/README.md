@@ -831,3 +831,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2435](2435-b435-cancelled-calls-with-long-headers.md) B435: a flood of cancelled calls could still hold up a connection's writes
 - [2436](2436-b436-memory-that-no-budget-counts.md) B436: the largest row takes a server over its memory limit
 - [2431](2431-b431-a-volume-was-listed-in-one-call.md) B431: a large volume had to be listed in one call
+- [2394](2394-b394-a-wrong-disk-in-the-right-place.md) B394: a wrong disk in the place of the right one was confirmed
+- [2432](2432-b432-nodes-that-swapped-hosts.md) B432: storage nodes that swapped hosts refused each other
+- [2293](2293-b293-up-took-too-much-log.md) B293: `tern up` took more log than it could recover

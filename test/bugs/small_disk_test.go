@@ -8,5 +8,5 @@ import (
 
 func TestBugScriptUpTakesMoreLogThanItCanRecover(t *testing.T) {
 	testkit.Slow(t)
-	judgeScript(t, "up-on-a-small-disk.sh", testkit.KnownBug(t, 293))
+	runScript(t, "up-on-a-small-disk.sh")
 }

@@ -146,6 +146,8 @@ A cluster needs storage nodes in at least three failure domains.`,
 	addEtcdFlag(cmd, &c.Config)
 	cmd.Flags().StringVar(&c.Domain, "domain", "", "a `NAME` shared by the nodes that may fail together (default: the host that it first advertised)")
 	cmd.Flags().Var(sizeFlag{&c.Capacity}, "capacity", "the most to store (default: as much as the disk has room for)")
+	cmd.Flags().IntVar(&c.Shares, "disk-shares", 1, "how many nodes fill this node's file system")
+	cmd.Flag("disk-shares").Hidden = true // It is for tern up.
 	cmd.Flags().Var(sizeFlag{&c.RepairRate}, "repair-rate", "the most that repairs copy to this node each second")
 	cmd.Flags().BoolVar(&c.ReplaceableDisks, "replaceable-disks", false,
 		"confirm a new folder at the same path and mount once it is refilled; wrong disks that are mounted there can then lose data")

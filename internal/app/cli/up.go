@@ -32,7 +32,7 @@ and by default with as many nodes as before.`,
 		SuggestFor: []string{"start", "run"},
 		Args:       asInUse,
 	}
-	var o local.Options
+	o := local.Options{ShareDisk: true}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", defaultDir, "the `FOLDER` for data, logs and "+local.ManifestName)
 	flags.IntVar(&o.Port, "port", local.BigtablePort, "the first server's Bigtable port; 0 picks free ports for all")

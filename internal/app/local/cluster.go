@@ -47,6 +47,8 @@ type Options struct {
 	// Secure makes certificates and an admin's token, and the nodes insist on them.
 	// The folder remembers it.
 	Secure bool
+	// ShareDisk has the storage nodes divide the free room among them.
+	ShareDisk bool
 	// Bucket, unless it is empty, is where the cluster is to keep sorted files.
 	Bucket string
 	// From, unless it is zero, is the off-site copy that a new cluster gets its tables from.

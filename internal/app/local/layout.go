@@ -196,6 +196,9 @@ func (l *layout) nodes(o Options) []Node {
 			case Server:
 				n.Argv = slices.Concat(n.Argv, []string{"--etcd", strings.Join(etcd, ",")}, sizes, o.ServerArgs)
 			case Store:
+				if o.ShareDisk {
+					n.Argv = append(n.Argv, fmt.Sprint("--disk-shares=", l.Stores+1)) // One is the masters'.
+				}
 				n.Argv = append(append(n.Argv, "--etcd", strings.Join(etcd, ","), "--domain", n.Name), o.StoreArgs...)
 			}
 			nodes = append(nodes, n)

@@ -20,6 +20,7 @@ type StoreConfig struct {
 	Domain string // As in store.Config.
 
 	Capacity, RepairRate int64 // As in store.Config.
+	Shares               int   // The same.
 	ReplaceableDisks     bool  // See store.Config.Replaceable.
 }
 
@@ -65,10 +66,11 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 		return store.Run(ctx, store.Config{
 			Name: n.Name, Domain: c.Domain, Addr: n.addr,
 			Listener: n.listener, FS: fs, Registry: reg, Pool: n.pool, Log: n.Log, Ready: n.readyUnless,
-			Capacity: c.Capacity, RepairRate: c.RepairRate, Metrics: n.metrics, Clock: machineClock(),
+			Capacity: c.Capacity, Shares: c.Shares, RepairRate: c.RepairRate, Metrics: n.metrics, Clock: machineClock(),
 			Replaceable: c.ReplaceableDisks, EtcdMembers: n.etcdClient.Voters, Working: working,
 			HandleMore: func(calls *rpc.Server) { control.HandleRevoke(calls, n.tokens()) },
-			Location:   f.Location("data"), FindRenamed: func(pattern string) string { return f.FindRenamed("data", pattern) },
+			Location:   f.Location("data"), FileSystem: f.FileSystem("data"), Attached: datadir.Attached,
+			FindRenamed: func(pattern string) string { return f.FindRenamed("data", pattern) },
 		})
 	})
 }

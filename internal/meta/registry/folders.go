@@ -24,13 +24,22 @@ func (s Store) ConfirmedLocation() string {
 	return s.Location
 }
 
+// ConfirmedFileSystem returns the one that that folder was last seen on, or "".
+func (s Store) ConfirmedFileSystem() string {
+	if s.Unconfirmed() {
+		return s.LeftFileSystem
+	}
+	return s.FileSystem
+}
+
 // Unconfirmed reports whether the node last started on another folder than that.
 func (s Store) Unconfirmed() bool { return s.Left != "" }
 
 // succeeding returns s as it is to replace the node's stored record. That record says which folder is confirmed, not the node.
 func (s Store) succeeding(old Store) Store {
-	if s.Left, s.LeftLocation = old.ConfirmedDisk(), old.ConfirmedLocation(); s.Left == s.Disk || old.NextMeant {
-		s.Left, s.LeftLocation = "", ""
+	s.Left, s.LeftLocation, s.LeftFileSystem = old.ConfirmedDisk(), old.ConfirmedLocation(), old.ConfirmedFileSystem()
+	if s.Left == s.Disk || old.NextMeant {
+		s.Left, s.LeftLocation, s.LeftFileSystem = "", "", ""
 	}
 	s.Behind, s.Outlasted = s.Behind && s.Unconfirmed(), old.Outlasted
 	return s

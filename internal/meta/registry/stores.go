@@ -29,6 +29,8 @@ type Store struct {
 	Run    Run
 	// DomainOfHost says that no domain was given, so the node shares it with the others on its host.
 	DomainOfHost bool `json:",omitzero"`
+	// LeftHost says that its folder has since turned up on another host than that of Addr, where it has yet to register.
+	LeftHost bool `json:",omitzero"`
 	// IntactSince is the latest run that found the disk empty or an old copy. There
 	// is no sign that it has lost anything written in that run or a later one.
 	IntactSince Run `json:",omitzero"`
@@ -39,6 +41,9 @@ type Store struct {
 	// Location is where Disk is on its machine, and LeftLocation where Left was. PutStore sets the latter. Cluster version 5 had neither.
 	Location     string `json:",omitzero"`
 	LeftLocation string `json:",omitzero"`
+	// FileSystem and LeftFileSystem are the UUIDs of those two folders' file systems, if the machine tells.
+	FileSystem     string `json:",omitzero"`
+	LeftFileSystem string `json:",omitzero"`
 	// NextMeant says that a person has confirmed the folder on which the node waits to join. PutStore clears it.
 	NextMeant bool `json:",omitzero"`
 	// Behind says that an unconfirmed folder has yet to learn from other nodes that these masters are the cluster's.
@@ -135,6 +140,18 @@ func (r *Registry) PutStore(ctx context.Context, lease *Lease, s Store) error {
 	if err == nil && done == 0 {
 		err = errs.New(errs.Unknown, "the record of storage node %q changed meanwhile", s.Name)
 	}
+	return err
+}
+
+// LeaveHost sets LeftHost for one run of a storage node. It does nothing while that holds its lease.
+func (r *Registry) LeaveHost(ctx context.Context, name string, run Run) error {
+	key := keyspace.StoresPrefix + name
+	s, revision, err := get[Store](ctx, r, key)
+	if err != nil || s.Run != run || s.LeftHost {
+		return err
+	}
+	s.LeftHost = true
+	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}, {Key: keyspace.RunningPrefix + name}}, put(key, s))
 	return err
 }
 

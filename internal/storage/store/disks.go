@@ -106,6 +106,9 @@ func (s *store) checkReplaces(before registry.Store) error {
 	if was := before.ConfirmedLocation(); was != "" && was != s.Location { // Cluster version 5 recorded none.
 		return fmt.Errorf("it is %s, and the confirmed one was %s", s.Location, was)
 	}
+	if was := before.ConfirmedFileSystem(); was != "" && was != s.FileSystem && s.Attached(was) {
+		return fmt.Errorf("the confirmed one's file system, %s, is still attached to this machine", was)
+	}
 	if s.FindRenamed != nil {
 		if found := s.FindRenamed(identityPrefix + "*." + before.ConfirmedDisk() + ".*"); found != "" {
 			return fmt.Errorf("the confirmed one still exists, as %s", found)

@@ -15,3 +15,15 @@ func TestANewFolderReplacesOneThatIsNotKnownToHaveBeenElsewhere(t *testing.T) {
 		}
 	}
 }
+
+// B394. Two disks have changed their names at a boot.
+func TestBugAWrongDiskReplacesOneThatIsStillAttached(t *testing.T) {
+	s := &store{Config: Config{FileSystem: "this", Attached: func(fileSystem string) bool { return fileSystem != "gone" }}}
+	for was, want := range map[string]bool{"gone": true, "this": true, "": true, "beside it": false} {
+		for _, before := range []registry.Store{{Disk: "old", FileSystem: was}, {Disk: "new", FileSystem: "this", Left: "old", LeftFileSystem: was}} {
+			if err := s.checkReplaces(before); (err == nil) != want {
+				t.Errorf("after %+v: %v", before, err)
+			}
+		}
+	}
+}

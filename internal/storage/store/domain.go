@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"time"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/registry"
 )
@@ -26,7 +28,22 @@ func (s *store) settleDomain(ctx context.Context, before registry.Store) error {
 		}
 		s.self.Domain = cmp.Or(other.Domain, s.self.Domain)
 	}
+	if before.Run != 0 && hostOf(before.Addr) != host && hasIdentity(s.FS, before.Disk) {
+		return s.moveHere(ctx, before)
+	}
 	return s.checkHost(ctx)
+}
+
+// moveHere is checkHost for a node that has brought its folder from another host. It gives that one up, and
+// waits for the node of this one to do the same, as when they have swapped. Each must first lose its old lease.
+func (s *store) moveHere(ctx context.Context, before registry.Store) error {
+	for began, retry := time.Now(), new(backoff.Backoff); ; {
+		err := s.checkHost(ctx)
+		if err == nil || time.Since(began) > 3*leaseTTL || retry.Wait(ctx) != nil {
+			return err
+		}
+		_ = s.Registry.LeaveHost(ctx, s.Name, before.Run) // It is tried again.
+	}
 }
 
 // checkHost must succeed before the node registers, and again afterwards: of two that start together, one then sees the other.
@@ -49,7 +66,7 @@ func (s *store) otherDomainOnHost(ctx context.Context) (found registry.Store, _ 
 	err := s.insist(ctx, func() error {
 		others, err := s.Registry.Stores(ctx)
 		for _, other := range others {
-			if (other.DomainOfHost || other.Domain == host) && hostOf(other.Addr) == host && other.Domain != s.self.Domain && !other.Lost {
+			if (other.DomainOfHost || other.Domain == host) && hostOf(other.Addr) == host && other.Domain != s.self.Domain && !other.Lost && !other.LeftHost {
 				found = other
 			}
 		}

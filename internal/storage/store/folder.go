@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -70,6 +71,13 @@ func claimFolder(folder disk.FS, cluster, node string) (string, error) {
 		}
 	}
 	return id, errors.Join(err, folder.SyncNames())
+}
+
+func hasIdentity(folder disk.FS, id string) bool {
+	entries, _ := folder.List()
+	return slices.ContainsFunc(entries, func(e disk.Entry) bool {
+		return strings.HasPrefix(e.Name, identityPrefix) && strings.Contains(e.Name, "."+id+".")
+	})
 }
 
 // renewIdentity durably gives a claimed folder a new disk identity, and returns it.

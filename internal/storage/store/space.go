@@ -100,7 +100,7 @@ func (s *store) measure() error {
 	if err != nil {
 		return err
 	}
-	size := used + free
+	size := used + free/int64(max(s.Shares, 1))
 	if s.Capacity > 0 {
 		size = min(size, s.Capacity)
 	}
