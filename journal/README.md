@@ -834,3 +834,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2394](2394-b394-a-wrong-disk-in-the-right-place.md) B394: a wrong disk in the place of the right one was confirmed
 - [2432](2432-b432-nodes-that-swapped-hosts.md) B432: storage nodes that swapped hosts refused each other
 - [2293](2293-b293-up-took-too-much-log.md) B293: `tern up` took more log than it could recover
+- [2439](2439-b439-an-earlier-recovery-voided-the-copies.md) B439: after a recovery that lost nothing, an uncommitted change voided the saved records
+- [2440](2440-b440-a-removed-masters-folder-panicked.md) B440: `recover-master` panicked on the folder of a removed master

@@ -46,3 +46,17 @@ func TestBugNoMasterIsRemovedWhileMostStorageNodesMayKnowNoOther(t *testing.T) {
 	_, err = c.run(timeout, nil, "remove-master", leaving)
 	c.must("removing the master", err)
 }
+
+func TestBugTheFolderOfARemovedMasterRecovers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{masters: 3})
+	c.fill("t")
+	_, err := c.run(timeout, nil, "remove-master", "master3")
+	c.must("removing the master", err)
+	c.awaitExit("master3")
+	c.write("t", 1)
+	c.crash("master1", "master2")
+	c.must("recovering", c.tern("recover-master", "--accept-loss", c.dir("master3")))
+	c.start("master3")
+	c.must("reading the table", c.within(timeout, func() error { return c.verifyTable("t", c.acked["t"]) }))
+}

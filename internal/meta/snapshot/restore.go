@@ -128,13 +128,24 @@ func (s savedRecords) continues(folder timeline.Ended) bool {
 }
 
 // wentOnWithout reports whether nothing that a folder has beyond the records was acknowledged, as when its master died with a change
-// that no other had. A vote that accepted no loss has then ended the folder's timeline, and no voter has seen more of that one.
+// that no other had. A vote that gave up no stamp has then ended the folder's timeline, and no voter has seen more of that one.
 func (s savedRecords) wentOnWithout(folder timeline.Ended, votes []timeline.Vote) bool {
-	return slices.ContainsFunc(s.History.Past, func(e timeline.Ended) bool {
-		sawMore := func(v timeline.Vote) bool { return v.Seen.Timeline == e.ID && v.Seen.Stamp > e.Last }
-		succeeded := s.History.State == timeline.Confirmed || e != s.History.Past[len(s.History.Past)-1]
-		return e.ID == folder.ID && succeeded && e.Generation >= s.History.Overruled.Generation && !slices.ContainsFunc(votes, sawMore)
+	return slices.ContainsFunc(s.judgedTimelines(), func(e timeline.Ended) bool {
+		return e.ID == folder.ID && e.Whole && !stampBeyond(e, votes)
 	})
+}
+
+// judgedTimelines is timelines, in which those that a vote has ended since the last accepted loss are Whole too.
+func (s savedRecords) judgedTimelines() []timeline.Ended {
+	list := s.timelines()
+	for i := range len(list) - 1 {
+		list[i].Whole = list[i].Whole || slices.Contains(s.History.Past, list[i]) && list[i].Generation >= s.History.Overruled.Generation
+	}
+	return list
+}
+
+func stampBeyond(e timeline.Ended, votes []timeline.Vote) bool {
+	return slices.ContainsFunc(votes, func(v timeline.Vote) bool { return v.Seen.Timeline == e.ID && v.Seen.Stamp > e.Last })
 }
 
 // covers reports whether the records have all that another copy has.
@@ -270,7 +281,13 @@ func Restore(ctx context.Context, store kv.Store, on registry.Identity, voters [
 	if found {
 		earlier, _ := chosen.attempt()
 		from = attempt{Generation: chosen.At.Generation, FolderAlone: earlier.FolderAlone, Covers: chosen.coveredNodes(copies)}
-		list := chosen.timelines()
+		list := chosen.judgedTimelines()
+		if last := len(list) - 1; last >= 0 {
+			elsewhere := func(v timeline.Vote) bool { // It may have gone on from a later revision.
+				return v.Seen.Timeline != 0 && !slices.ContainsFunc(list, func(e timeline.Ended) bool { return e.ID == v.Seen.Timeline })
+			}
+			list[last].Whole = !stampBeyond(list[last], votes) && !slices.ContainsFunc(votes, elsewhere)
+		}
 		want = maps.Clone(chosen.Values)
 		if value, saved := want[keyspace.ClusterKey]; saved {
 			want[keyspace.ClusterKey] = registry.WithVersion(value, max(on.Version, registry.Oldest))

@@ -278,6 +278,27 @@ func TestBugAChangeThatWasNeverCommittedVoidsTheCopies(t *testing.T) {
 	}
 }
 
+// The same, but the others went on from 40 by a recovery with an accepted loss, in which a voter had some stamp.
+func TestBugARecoveryThatLostNothingVoidsTheCopies(t *testing.T) {
+	for stamp, want := range map[int64]bool{40: true, 41: false} {
+		ctx, store := t.Context(), memkv.New()
+		r := registry.New(store)
+		on := proposeALoss(ctx, r)
+		old := on.Past[0].ID
+		saved := savedRecords{Format: savedFormat, Node: "a", At: point{0, 40}, Values: savedValues(first(store.List(ctx, keyspace.ClusterKey)))}
+		saved.History = timeline.History{Current: old, State: timeline.Confirmed}
+		check(Offer(ctx, store, on, "a", 0, saved.encode()))
+		votes := []timeline.Vote{{Node: "a", Timeline: on.Current, Offers: true, Seen: timeline.Position{Timeline: old, Revision: 45, Stamp: stamp}}}
+		next, _ := on.Tally(nil, votes, timeline.ObjectionWait)
+		check(r.ReplaceHistory(ctx, on, next, must(Restore(ctx, store, on, nil, votes))...))
+
+		later := savedRecords{Node: "a", At: point{1, 9}, History: must(r.Identity(ctx)).History, Values: savedValues(first(store.List(ctx, keyspace.Root)))}
+		if _, taken := chooseCopy(timeline.Ended{ID: old, Last: 41}, []savedRecords{later}, nil, nil); taken != want {
+			t.Errorf("after a voter had the stamp %d, the copy is taken: %t", stamp, taken)
+		}
+	}
+}
+
 // proposeALoss founds a cluster with one table, and begins its recovery.
 func proposeALoss(ctx context.Context, r *registry.Registry) registry.Identity {
 	check(r.Found(ctx, "CLUSTER"))

@@ -84,6 +84,8 @@ type Ended struct {
 	Copied bool `json:",omitzero"`
 	// Settled says that the vote on its successor showed that to be no copy, and to lack nothing that was acknowledged: see settles.
 	Settled bool `json:",omitzero"`
+	// Whole says, of one that a recovery has taken from a saved copy, that nothing after Last was acknowledged.
+	Whole bool `json:",omitzero"`
 }
 
 // Overruled is what a person has accepted the loss of: all that nodes of a lower generation had seen, up to a revision.

@@ -14,7 +14,9 @@ import (
 
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/terntables/tern/internal/meta/etcd/offline"
 	"github.com/terntables/tern/internal/meta/kv"
@@ -46,7 +48,13 @@ func Recover(ctx context.Context, name, dir string, mayBeEmpty bool, change func
 	if c.HadData() {
 		prepare = c.forceAlone
 	}
-	if err := prepare(ctx, draft, change); err != nil {
+	err := prepare(ctx, draft, change)
+	if errors.Is(err, errWasRemoved) && mayBeEmpty {
+		if err = os.RemoveAll(draft.Dir); err == nil {
+			err = beginAlone(ctx, draft, change)
+		}
+	}
+	if err != nil {
 		return "", errors.Join(err, os.RemoveAll(draft.Dir))
 	}
 	if err := offline.Rename(draft.Dir, dir+recoveredSuffix); err != nil {
@@ -150,9 +158,32 @@ func (c MemberConfig) forceAlone(ctx context.Context, draft MemberConfig, change
 	if err := offline.CommitWholeLog(datadir.ToWALDir(draft.Dir)); err != nil {
 		return err
 	}
+	if err := draft.requireNotRemoved(); err != nil {
+		return err
+	}
 	cfg := draft.embedded()
 	cfg.ForceNewCluster = true
 	return runAlone(ctx, draft, cfg, change)
+}
+
+var errWasRemoved = errors.New("this master has been removed, and etcd cannot start from its data: " +
+	"use another master's folder, or --accept-loss, which takes the storage nodes' copy")
+
+// requireNotRemoved fails with errWasRemoved if the log has the member's own removal. Raft would be left with no voter, and panic.
+func (c MemberConfig) requireNotRemoved() error {
+	id, err := offline.MemberID(c.Dir)
+	if err != nil {
+		return err
+	}
+	_, entries, err := offline.ReadLog(datadir.ToWALDir(c.Dir))
+	for _, entry := range entries {
+		var change raftpb.ConfChange
+		if entry.GetType() == raftpb.EntryConfChange && proto.Unmarshal(entry.GetData(), &change) == nil &&
+			change.GetType() == raftpb.ConfChangeRemoveNode && change.GetNodeId() == id {
+			return errWasRemoved
+		}
+	}
+	return err
 }
 
 func runAlone(ctx context.Context, c MemberConfig, cfg *embed.Config, change func(kv.Store) error) error {
