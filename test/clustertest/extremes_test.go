@@ -107,6 +107,7 @@ func stretchFields(random *rand.Rand, v reflect.Value, depth int) {
 		for _, n := range []int64{-number, number} {
 			v.Set(reflect.Append(v, reflect.Zero(v.Type().Elem())))
 			setIntegers(v.Index(v.Len()-1), n)
+			reflect.Swapper(v.Interface())(v.Len()-1, random.IntN(v.Len()))
 		}
 	case kind == reflect.Slice && (changes || v.Type().Elem().Kind() != reflect.Uint8):
 		if changes {
