@@ -29,7 +29,8 @@ func (a *app) safeToKeepOnlyCommand() *cobra.Command {
 			}
 		}
 		if len(needed) > 0 {
-			err = fmt.Errorf("these storage nodes would go, and may have data: %s. Keep them, or drain and stop them, and run tern forget-store", strings.Join(needed, ", "))
+			err = fmt.Errorf("these storage nodes would go, and may have data: %s. Keep them, or drain and stop them, and run tern forget-store",
+				strings.Join(needed, ", "))
 		}
 		return out.done(err, "No other storage node is needed.")
 	})
