@@ -836,3 +836,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2293](2293-b293-up-took-too-much-log.md) B293: `tern up` took more log than it could recover
 - [2439](2439-b439-an-earlier-recovery-voided-the-copies.md) B439: after a recovery that lost nothing, an uncommitted change voided the saved records
 - [2440](2440-b440-a-removed-masters-folder-panicked.md) B440: `recover-master` panicked on the folder of a removed master
+- [2433](2433-b433-namesakes-had-no-peers.md) B433: A namesake's topics hid a standby from its peer

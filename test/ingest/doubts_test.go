@@ -224,3 +224,20 @@ func TestBugAQueueThatIsOlderThanTheTrailUndoesCorrections(t *testing.T) {
 		testkit.KnownBug(t, 427)("the correction is undone: %s", r.cells())
 	}
 }
+
+// B433.
+func TestBugAStandbyKeepsItsPeerThoughItsNamesakeHasOtherTopics(t *testing.T) {
+	t.Parallel()
+	north, south, r := startMosquitto(t, "", ""), startMosquitto(t, "", ""), newSmallRig(t)
+	r.bridge("%s --client-id standby", north.command()).stop()
+	first := r.bridge("%s --client-id first", north.command())
+	for _, name := range []string{"first", "standby"} {
+		r.bridge("%s", south.commandFor("--topic vans/+ --client-id "+name))
+	}
+	r.send(north.publisher(), "truck", 2, "x")
+	first.until("all is written", func() bool { return first.written() == 2 })
+	r.tern("delete readings truck0" + nineInKey).exits(0)
+	standby := r.bridge("%s --client-id standby", north.command())
+	standby.until("the standby has caught up", func() bool { return standby.written() == 2 })
+	testkit.Equal(t, "the readings", r.having("x"), 1)
+}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/terntables/tern"
@@ -47,7 +48,20 @@ type entry struct {
 // overlaps reports whether two sessions may get one message, and make the same row of it.
 // Their brokers play no part, since one may have many addresses.
 func (e entry) overlaps(other entry) bool {
-	return e.Mapping == other.Mapping && slices.ContainsFunc(other.Filters, e.Filters.match)
+	return e.Mapping == other.Mapping && slices.ContainsFunc(other.allFilters(), e.allFilters().match)
+}
+
+// allFilters has those of the namesakes at all brokers.
+func (e entry) allFilters() filters {
+	return slices.Concat(slices.AppendSeq([]filters{e.Filters}, maps.Values(e.Granted))...)
+}
+
+// filtersIn returns those of one epoch. Filters are the last holder's, and may not have been granted yet.
+func (e entry) filtersIn(epoch string) filters {
+	if granted := e.Granted[epoch]; len(granted) > 0 && epoch != e.Epochs[e.Broker] {
+		return granted
+	}
+	return e.Filters
 }
 
 // epochsWith returns the epochs once a bridge has connected at an address. It has a new one if the broker has begun the session anew.

@@ -191,10 +191,10 @@ func (s *Session) Granted(ctx context.Context) {
 	_ = s.update(ctx, func(r *record) (map[string]entry, error) {
 		e := r.sessions[s.Name]
 		epoch := e.Epochs[s.own.Broker]
-		if slices.Equal(e.Granted[epoch], e.Filters) || !slices.Equal(e.Filters, s.own.Filters) {
+		if slices.Equal(e.Granted[epoch], s.own.Filters) || !e.isHeldElsewhere(s.own.Broker) && !slices.Equal(e.Filters, s.own.Filters) {
 			return nil, nil
 		}
-		e.Granted = e.grantedWith(epoch, e.Filters)
+		e.Granted = e.grantedWith(epoch, s.own.Filters)
 		return map[string]entry{s.Name: e}, nil
 	})
 }

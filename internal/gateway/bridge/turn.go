@@ -38,7 +38,8 @@ func (s *Session) peersIn(r *record) peers {
 	for name, e := range r.sessions {
 		if _, recent := r.seen[name]; recent && name != s.Name && e.overlaps(s.own) {
 			for _, epoch := range e.Epochs { // Of several, one at this very broker is the one.
-				found.others[cmp.Or(e.Epochs[s.own.Broker], epoch)] = e.Filters
+				epoch = cmp.Or(e.Epochs[s.own.Broker], epoch)
+				found.others[epoch] = e.filtersIn(epoch)
 			}
 		}
 	}
