@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
@@ -26,6 +27,7 @@ type retry struct {
 	backoff backoff.Backoff
 	since   time.Time // Of the first failure.
 	busy    lastBusy
+	shared  int64 // What the count of WithSharedProgress was then.
 }
 
 // lastBusy is the latest refusal by a node that had too much to do, or held a token to its limit.
@@ -53,6 +55,15 @@ func WithRetryListener(ctx context.Context, listen func(error)) context.Context 
 	return context.WithValue(ctx, listenerKey{}, listen)
 }
 
+type progressKey struct{}
+
+// WithSharedProgress returns a context whose writes are one job: none gives up on a busy server while others are being acknowledged.
+// It takes the place of WithAcknowledged.
+func WithSharedProgress(ctx context.Context) context.Context {
+	count := new(atomic.Int64)
+	return WithAcknowledged(context.WithValue(ctx, progressKey{}, count), func(entries int) { count.Add(int64(entries)) })
+}
+
 type patientKey struct{}
 
 // WaitOutPushback returns a context under which CheckAndMutate and Modify wait out pushback.
@@ -77,7 +88,9 @@ func (c *Client) pause(ctx context.Context, r *retry, err error) error {
 	if errors.Is(err, errWaitedOut) {
 		return err
 	}
-	if r.since.IsZero() {
+	if count, ok := ctx.Value(progressKey{}).(*atomic.Int64); ok && errs.Is(err, errs.Busy) && count.Load() != r.shared {
+		r.since, r.shared = time.Now(), count.Load()
+	} else if r.since.IsZero() {
 		r.since = time.Now()
 	}
 	limit, failure := timeout, errs.From(err)

@@ -217,7 +217,7 @@ func (im *Import) checkDrops(ctx context.Context, earlier *checkpoint) error {
 // watchRetries returns a context under which OnPushback is called, and the last failure that was retried is kept.
 func (im *Import) watchRetries(ctx context.Context, last *atomic.Pointer[error]) context.Context {
 	sometimes := rate.Sometimes{Interval: pushbackReportEvery}
-	return client.WithRetryListener(ctx, func(err error) {
+	return client.WithRetryListener(client.WithSharedProgress(ctx), func(err error) {
 		if ctx.Err() != nil {
 			return
 		}
