@@ -241,3 +241,22 @@ func TestBugAStandbyKeepsItsPeerThoughItsNamesakeHasOtherTopics(t *testing.T) {
 	standby.until("the standby has caught up", func() bool { return standby.written() == 2 })
 	testkit.Equal(t, "the readings", r.having("x"), 1)
 }
+
+// B441. The bad message ends the first bridge with the wider filter, before it has reached the retained ones.
+func TestBugAWiderFilterPutsNothingBackAfterARestart(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	b, publish := r.bridge("%s", mosquitto.commandFor("--client-id a --topic fleet/+")), mosquitto.publisher()
+	r.send(mosquitto.publisherTo("fleet/", true), "truck", 2, "x")
+	r.send(mosquitto.publisherTo("fleet/far/", true), "van", 1, "new")
+	b.passes(publish)
+	b.stop()
+	r.tern("delete readings truck0" + nineInKey).exits(0)
+	testkit.Check(t, publish(t.Context(), message{"first", []byte("bad")}))
+	wider := mosquitto.commandFor("--client-id a --topic fleet/#")
+	r.tern("%s --max-bad 1", wider).exits(1, "in a row are bad")
+	b = r.bridge("%s", wider)
+	r.send(publish, "last", 1, "last")
+	b.until("it has caught up", func() bool { return r.having("last")+r.having("new") == 2 })
+	testkit.Equal(t, "the readings of the old filter", r.having("x"), 1)
+}

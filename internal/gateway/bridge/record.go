@@ -32,6 +32,8 @@ type entry struct {
 	Filters filters `json:"filters"`
 	// Granted has, by epoch, the filters of the last subscription that the broker has confirmed.
 	Granted map[string]filters `json:"granted_in,omitempty"`
+	// Widened has, by the ID of a subscription that added filters, those that the session had before. Its retained messages may come much later.
+	Widened map[int]filters `json:"widened,omitempty"`
 	// Former are all but Filters that the session may have had.
 	Former filters `json:"former,omitempty"`
 	// Epochs are by the broker's address, since sessions at several may have one name. Each is random, and

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/terntables/tern"
@@ -39,11 +40,12 @@ type Connection interface {
 // never hear of it. So each bridge claims the session in the cluster too, where the loser must look before it writes.
 type Session struct {
 	Name string
+	// Widening, unless it is zero, is the ID for the subscription by which the bridge gives an old session new filters.
+	Widening int
 
 	bridge *Bridge
 	table  string
 	own    entry
-	had    filters // That the broker had granted the session when the bridge started.
 	// See MayTakeUp.
 	whyNotBegin, whyNotResume error
 
@@ -83,12 +85,13 @@ func (b *Bridge) OpenSession(ctx context.Context, broker, name string, chosen bo
 		return nil, err
 	}
 	old := r.sessions[name]
-	s.own, s.had = entry{Broker: broker, Mapping: b.Layout()}, old.Granted[old.Epochs[broker]]
+	s.own = entry{Broker: broker, Mapping: b.Layout()}
 	for _, topic := range b.Topics {
 		s.own.Filters = append(s.own.Filters, topic.Filter)
 	}
 	s.own.Filters = slices.Compact(slices.Sorted(slices.Values(s.own.Filters)))
 	s.own.Former = slices.DeleteFunc(slices.Concat(old.Former, old.Filters), func(f string) bool { return slices.Contains(s.own.Filters, f) })
+	s.noteWidening(old)
 	if b.session = s; old.Holder == "" {
 		err = s.findAbandoned(ctx, r, chosen)
 	} else {
@@ -147,13 +150,21 @@ func (s *Session) MayTakeUp(resumed bool) error {
 // FormerFilters returns those that the session may still have at the broker, and must lose.
 func (s *Session) FormerFilters() []string { return s.own.Former }
 
-// HasNewFilters reports whether the bridge has a filter that the session did not have when it started.
-func (s *Session) HasNewFilters() bool {
-	return slices.ContainsFunc(s.own.Filters, func(f string) bool { return !slices.Contains(s.had, f) })
+// noteWidening prepares to tell the retained messages of new filters from those that the session has had.
+func (s *Session) noteWidening(old entry) {
+	const maxSubscriptionID = 1<<28 - 1 // The protocol's.
+	s.own.Widened = maps.Collect(maps.All(old.Widened))
+	had := old.Granted[old.Epochs[s.own.Broker]]
+	if len(had) > 0 && slices.ContainsFunc(s.own.Filters, func(f string) bool { return !slices.Contains(had, f) }) {
+		s.Widening = int(1 + xxhash.Sum64String(strings.Join(had, "\x00"))%maxSubscriptionID)
+		s.own.Widened[s.Widening] = had
+	}
 }
 
-// HasHad reports whether the session was subscribed to a topic when the bridge started.
-func (s *Session) HasHad(topic string) bool { return s.had.match(topic) }
+// HadBefore reports whether the session was subscribed to a topic before the subscription with an ID.
+func (s *Session) HadBefore(subscription int, topic string) bool {
+	return s.own.Widened[subscription].match(topic)
+}
 
 // followsAnother reports whether an earlier session was subscribed to a topic when this one, which may be nil, began.
 func (s *Session) followsAnother(topic string) bool {
@@ -271,6 +282,8 @@ func (s *Session) claim(ctx context.Context) error {
 		e.Holder, e.Epochs, e.Granted = holder, old.epochsWith(e.Broker, begun), old.Granted
 		epoch := e.Epochs[e.Broker]
 		e.Granted = e.grantedWith(epoch, slices.DeleteFunc(old.Granted[epoch], func(f string) bool { return !slices.Contains(e.Filters, f) }))
+		e.Widened = maps.Clone(e.Widened)
+		maps.Copy(e.Widened, old.Widened) // A namesake may have added some.
 		before.sessions = maps.Clone(r.sessions)
 		r.sessions[s.Name] = e
 		return map[string]entry{s.Name: e}, nil

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -33,8 +32,6 @@ const (
 	pingEvery      = keepAlive / 3
 	// retainedOnce asks for the retained messages only when a subscription is new.
 	retainedOnce = 1
-	// maxSubscriptionID is the protocol's.
-	maxSubscriptionID = 1<<28 - 1
 )
 
 // conn is one connection. A packet ID means nothing on another, so its messages are acknowledged on it or not at all.
@@ -199,8 +196,8 @@ func (s *Source) greet(c *conn) (resumed bool, _ error) {
 	if kept := answer.Properties.SessionExpiryInterval; kept != nil && *kept != math.MaxUint32 && s.Session != nil {
 		s.Log.Warn("the broker drops the messages of a bridge that is away for long", "after", time.Duration(*kept)*time.Second)
 	}
-	if ids := answer.Properties.SubIDAvailable; answer.SessionPresent && s.Session != nil && s.HasNewFilters() && (ids == nil || *ids == 1) && !s.wasSubscribed {
-		c.widening = 1 + rand.IntN(maxSubscriptionID)
+	if ids := answer.Properties.SubIDAvailable; answer.SessionPresent && s.Session != nil && (ids == nil || *ids == 1) && !s.wasSubscribed {
+		c.widening = s.Widening
 	}
 	return answer.SessionPresent, nil
 }
@@ -237,9 +234,9 @@ func (s *Source) subscribe(c *conn) {
 }
 
 // isRepeat reports whether a message is retained, and comes for a new filter though the session has had it under an old one.
-func (s *Source) isRepeat(c *conn, p *packets.Publish) bool {
+func (s *Source) isRepeat(p *packets.Publish) bool {
 	id := p.Properties.SubscriptionIdentifier
-	return p.Retain && c.widening != 0 && id != nil && *id == c.widening && s.HasHad(p.Topic)
+	return p.Retain && id != nil && s.Session != nil && s.HadBefore(*id, p.Topic)
 }
 
 // read makes a batch of what arrives together.
@@ -260,7 +257,7 @@ func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 		switch p := packet.Content.(type) {
 		case *packets.Publish:
 			s.noteSubscribed() // Those that were queued come before the answer to the subscription.
-			if !s.isRepeat(c, p) {
+			if !s.isRepeat(p) {
 				m := bridge.Message{Topic: p.Topic, Value: p.Payload, Retained: p.Retain, Filtered: true, Tenure: tenure}
 				m.Delivery = bridge.Delivery{PacketID: c.numbers.distinct(p.PacketID), Resent: p.Duplicate, Resumes: resumed}
 				messages, size, resumed = append(messages, m), size+len(p.Payload), false
