@@ -286,14 +286,14 @@ func TestCellsExpireOnTimeThoughOldLeasesOutlastARecovery(t *testing.T) {
 	})
 }
 
-// B176. The record of the time names only 16 machines.
+// B176. Only 16 machines are witnesses.
 func TestBugCellsExpireLateAfterTheMastersOfALargeClusterAreRecovered(t *testing.T) {
 	s := calm()
 	s.Servers = 17
-	expireAfterARecovery(t, testkit.KnownBug(t, 176), s, (*versions).ExpireLeases)
+	expireAfterARecovery(t, t.Errorf, s, (*versions).ExpireLeases)
 }
 
-// B176. The storage nodes have restarted, and so cannot say that the server wrote nothing unheard.
+// B176. The run count stands still until a master leads, some seconds after the power is back.
 func TestBugTheLastCellsBeforeAPowerCutAreLaterThanItsLength(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		const outage = 8 * time.Second

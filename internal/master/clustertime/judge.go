@@ -37,7 +37,8 @@ const (
 )
 
 // maxWitnesses bounds a record that is written twice a second. The masters' machines come first.
-const maxWitnesses = 16
+// Servers' machines leave room for storeWitnesses: a leader waits for a silent storage node, and not for a server that has lost its lease.
+const maxWitnesses, storeWitnesses = 16, 4
 
 // judge keeps the run count, and decides what to publish. It does no I/O.
 type judge struct {
@@ -65,7 +66,7 @@ type judge struct {
 	fencing      int64 // The run count at which a server was last about to be fenced.
 	strict       bool  // The cluster's version allows clock.Record.StrictFrom.
 	vouching     bool  // It allows clock.Record.VouchedFrom. Until then only a clock.Silence holds expiry through a long pause.
-	folding      bool  // It allows clock.Step.Dropped.
+	safeguards   bool  // It allows clock.Step.Dropped, and every leader keeps registry.Paces current.
 	// The next record gets a step of these kinds, unless it has one at this run count or later.
 	silenceAt, expireAt int64
 	lapses              []clock.Lapse // It gets a clock.Pause for those that it does not cover.
@@ -100,7 +101,7 @@ func resume(last clock.Record, t registry.Time, own reading) *judge {
 func (j *judge) adopt(version registry.Version, last clock.Record) {
 	j.strict = version >= registry.Journals || last.StrictFrom != 0
 	j.vouching = version >= registry.Vouching || last.VouchedFrom != 0
-	j.folding = version >= registry.Safeguards
+	j.safeguards = version >= registry.Safeguards
 }
 
 func (j *judge) now() int64 { return j.run + j.offset }
@@ -213,10 +214,18 @@ func (j *judge) witnessedBy(r reading) int64 {
 // the time that one proves later may have passed before the cells that were stamped meanwhile, and must not add to their age.
 func (j *judge) recordWitnesses(readings []reading) {
 	next, servers, hosts := map[string]int64{}, map[string][]ids.Incarnation{}, map[string]bool{}
-	for _, r := range readings {
+	enlist := func(r reading) {
 		if _, listed := next[r.boot()]; r.heard && !listed && len(next) < maxWitnesses {
 			next[r.boot()] = j.runWhenAsked(r) - r.Uptime.Elapsed.Microseconds()
 		}
+	}
+	for _, r := range readings {
+		if r.incarnation == 0 || len(next) < maxWitnesses-storeWitnesses {
+			enlist(r)
+		}
+	}
+	for _, r := range readings {
+		enlist(r)
 		if host := registry.HostOf(r.addr); !hosts[host] {
 			hosts[host] = r.heard
 		}
@@ -329,7 +338,7 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 		}
 		if !j.vouching {
 			pause.Until, pause.After = 0, 0
-		} else if j.folding {
+		} else if j.safeguards {
 			next.Fold()
 		}
 	}

@@ -42,6 +42,9 @@ func (r *rig) readings() (all []reading) {
 		one.Wall, one.Uptime = r.truth+offset, clock.Uptime{Boot: fmt.Sprint(i, "/", r.boot), Elapsed: r.uptime}
 		if i == len(r.offsets)-1 && r.judge != nil {
 			one.incarnation, one.heard, one.Server = 1, !r.silent, clock.Standing{Run: r.run, Published: r.published.Run}
+			if r.fenced {
+				one.incarnation++
+			}
 		}
 		all = append(all, one)
 	}
@@ -74,7 +77,9 @@ func (r *rig) interrupt(d int64, reboot bool) {
 	if r.truth, r.uptime = r.truth+d, r.uptime+time.Duration(d)*time.Microsecond; reboot {
 		r.boot, r.uptime = r.boot+1, time.Hour
 	}
+	paces := r.changedPaces(nil)
 	r.judge = resume(r.published, r.Time, r.readings()[0])
+	r.inheritPaces(paces)
 	r.pass(3)
 }
 
@@ -364,4 +369,22 @@ func TestTheWaitForAMoveForwardOutlastsAFailoverButNotAnotherMove(t *testing.T) 
 	r.offsets = []int64{2 * day, 2 * day, 2 * day}
 	r.pass(25)
 	r.expect(t, day, day)
+}
+
+// B176. A server is silent, writes, and is fenced. Its machine answers again under the next leader.
+func TestBugAFailoverForgetsThePaceOfASilentServer(t *testing.T) {
+	for _, pause := range []int64{0, 5 * second} {
+		r := newRig(3)
+		r.adopt(registry.Latest, r.published)
+		r.pass(2)
+		r.paces[1] = pace{boot: r.paces[1].boot, lead: r.paces[1].lead - pause} // As if its uptime stood still.
+		r.silent = true
+		r.pass(10)
+		r.wrote, r.fenced = r.uptime, true
+		r.interrupt(second, false)
+		r.silent = false
+		if r.pass(20); (len(r.published.Steps) > 0) != (pause > 0) || r.run-r.published.Heard > second {
+			t.Errorf("after a pause of %d µs the record is %+v", pause, r.published)
+		}
+	}
 }

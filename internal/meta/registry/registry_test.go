@@ -66,7 +66,8 @@ func TestGoldenKeys(t *testing.T) {
 	moved := clock.History{Steps: []clock.Step{{Kind: clock.Move, Run: 5, Heard: 4, Offset: 3}}, Leaps: []clock.Leap{{From: 1, To: 2, By: 3}}}
 	check(term.PutTime(ctx, Watermark{}, clock.Record{Run: 1_800_000_000_000_000, Heard: 6, Term: 2, WaitUntil: 7, History: moved}, Time{
 		Witnesses: map[string]int64{"a B": 2}, Servers: map[string][]ids.Incarnation{"a B": {1}}, Gap: true, Agreed: true,
-	}))
+	}, Paces{1: {Boot: "a B", Lead: 2}}))
+	check(term.ClaimTurn(ctx))
 	check(r.PutStore(ctx, lease, Store{Name: "a", Domain: "rack-1", Addr: "a:1", Disk: "D", Run: 3, IntactSince: 2, Replaced: []KnownDisk{{Disk: "C", IntactSince: 1, Count: 7}}, Condition: Condition{Fill: 40}}))
 	check(term.SetDraining(ctx, "d", true))
 	check(term.PutSettings(ctx, wire.Settings{Automatic: true, TabletBytes: 1, MergeAfter: 2, CompactionBytesPerS: 3, Pushback: true}))
@@ -353,7 +354,7 @@ func TestStaleRecordsAreNotWrittenBack(t *testing.T) {
 func second(_ any, err error) error { return err }
 
 func putRun(ctx context.Context, term *Term, run int64) error {
-	return term.PutTime(ctx, must(term.Watermark(ctx)), clock.Record{Run: run}, Time{})
+	return term.PutTime(ctx, must(term.Watermark(ctx)), clock.Record{Run: run}, Time{}, nil)
 }
 
 func TestTheTimeOfEarlierVersionsBecomesARunCount(t *testing.T) {

@@ -114,9 +114,12 @@ func (r *Registry) LeadersTurn(ctx context.Context) (bool, error) {
 	return e.Revision != 0, err
 }
 
-// PutTime publishes a record and what goes with it, if old is still the latest.
-func (t *Term) PutTime(ctx context.Context, old Watermark, next clock.Record, now Time) error {
+// PutTime publishes a record and what goes with it, if old is still the latest. If paces is nil, they stay as they are.
+func (t *Term) PutTime(ctx context.Context, old Watermark, next clock.Record, now Time, paces Paces) error {
 	ops := append(putWatermark(old, next), put(keyspace.TimeKey, now), kv.Op{Key: keyspace.TurnKey})
+	if paces != nil {
+		ops = append(ops, put(keyspace.PacesKey, paces))
+	}
 	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, ops...)
 }
 
@@ -165,6 +168,21 @@ func (r *Registry) Time(ctx context.Context) (_ Time, found bool, _ error) {
 		t.Witnesses = map[string]int64{old.At.Boot: old.Proven - old.At.Elapsed.Microseconds()}
 	}
 	return t, revision != 0, err
+}
+
+// Pace is how a server reckons the run count: by adding Lead to the uptime of a boot, as BootAt names it.
+type Pace struct {
+	Boot string
+	Lead int64
+}
+
+// Paces has every server whose silence a leader may have to settle. It is too large to be a part of Time.
+type Paces map[ids.Incarnation]Pace
+
+// Paces returns those that were last published.
+func (r *Registry) Paces(ctx context.Context) (Paces, error) {
+	paces, _, err := get[Paces](ctx, r, keyspace.PacesKey)
+	return paces, err
 }
 
 // HostOf returns the host in a node's address. Nodes on one host share a clock.

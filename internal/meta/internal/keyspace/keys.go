@@ -121,6 +121,8 @@ const (
 	TimeKey    = Root + "time"
 	// StepsKey is written with them when there is a new step. It lies under HorizonKey, so one read or watch has both.
 	StepsKey = HorizonKey + "/steps"
+	// PacesKey is written with them when a server's pace has changed.
+	PacesKey = TimeKey + "/paces"
 	// TurnKey exists while servers must leave HorizonKey to the leader. It has the leader's lease.
 	TurnKey = Root + "turn"
 
