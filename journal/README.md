@@ -839,3 +839,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2433](2433-b433-namesakes-had-no-peers.md) B433: A namesake's topics hid a standby from its peer
 - [2434](2434-b434-a-limited-import-gave-up.md) B434: An import gave up while it wrote at its token's full rate
 - [2441](2441-b441-a-wider-filter-and-a-restart.md) B441: A wider filter and a restart put retained readings back
+- [2430](2430-b430-the-oracle-missed-a-failover.md) B430: the oracle of expiry missed a failover that a timestamp fell in

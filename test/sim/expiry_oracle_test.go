@@ -97,22 +97,23 @@ func underOracle(t *testing.T, count int, cluster func(*rand.Rand) setting, even
 			r := rand.New(rand.NewPCG(seed, 2))
 			s := cluster(r)
 			s.seed = seed
-			simulate(t, s, func(tr *trial) {
-				o := &oracle{versions: tr.newVersions(), r: r, tally: &happened, began: time.Now(), probes: map[string]*probe{}}
-				o.ages = maps.Clone(oracleAges)
-				o.run(events)
-			})
+			simulate(t, s, func(tr *trial) { newOracle(tr, r, &happened).run(events) })
 		})
 	}
 }
 
-func (o *oracle) run(eventsOf func(*oracle) []func()) {
+func newOracle(tr *trial, r *rand.Rand, happened *tally) *oracle {
+	o := &oracle{versions: tr.newVersions(), r: r, tally: happened, began: time.Now(), probes: map[string]*probe{}, ages: maps.Clone(oracleAges)}
 	definition := tern.Schema{Name: aging}
 	for _, name := range slices.Sorted(maps.Keys(oracleAges)) {
 		definition.Families = append(definition.Families, tern.Family{Name: name, Rule: tern.Rule{MaxAge: oracleAges[name]}})
 	}
 	o.must(o.admin.CreateTable(o.within(serviceLimit), definition, []byte("5")))
 	o.table = o.admin.Table(aging)
+	return o
+}
+
+func (o *oracle) run(eventsOf func(*oracle) []func()) {
 	events := eventsOf(o)
 	for range 10 {
 		o.probeFor(pick(o.r, []time.Duration{0, 5 * time.Second, 35 * time.Second, 70 * time.Second}))
@@ -180,13 +181,18 @@ func (o *oracle) awaitService() {
 func (o *oracle) reboot() {
 	restore := o.blackout(o.r)
 	outage := pick(o.r, []time.Duration{0, between(o.r, time.Second, time.Minute), between(o.r, time.Hour, 30*day)})
-	skew(outage, o.nodes()...) // Sleeping through it takes too long.
-	o.skipped, o.off = o.skipped+outage, o.off+outage
+	o.stayOff(outage)
 	o.moveClocks(pick(o.r, []time.Duration{o.offset, o.someOffset()}))
 	o.note("all machines reboot", fmt.Sprint("after ", outage, ", off by ", o.offset))
 	restore()
 	o.awaitService()
 	o.delayBy(outage)
+}
+
+// stayOff lets an outage pass at once. Sleeping through it takes too long.
+func (o *oracle) stayOff(outage time.Duration) {
+	skew(outage, o.nodes()...)
+	o.skipped, o.off = o.skipped+outage, o.off+outage
 }
 
 // pause stops the servers' machines, with their clocks and uptimes, while the masters are off. The storage nodes run on, or are off too.
@@ -345,18 +351,52 @@ func (o *oracle) lived(p *probe, at moment) time.Duration {
 
 // lateness returns the outages and clock errors within a probe's life.
 func (o *oracle) lateness(p *probe) time.Duration {
-	late := p.offset.Abs()
-	for _, gap := range o.leaderless { // Nobody vouches for a timestamp meanwhile.
-		if p.ended.truth > gap.from && p.began.truth < gap.to {
-			late += max(gap.to-p.ended.truth-o.ages[p.family], 0)
-		} else if reached := p.ended.truth - p.offset; p.byClient && reached > gap.from && p.began.truth < gap.to { // Slow clocks reach its timestamp later.
-			late += max(gap.to-reached-o.ages[p.family], 0)
-		}
-	}
+	lag := p.offset.Abs()
 	for _, d := range o.delays {
 		if d.settled.running > p.began.running {
-			late += d.by
+			lag += d.by
+		}
+	}
+	late := lag
+	for _, gap := range o.leaderless { // Nobody vouches for a timestamp meanwhile.
+		switch held := gap.to - p.ended.truth - o.ages[p.family]; {
+		case p.ended.truth > gap.from:
+			late += max(held, 0)
+		case p.ended.truth+lag > gap.from: // The run count reaches its timestamp later by the lag.
+			late = max(late, held)
 		}
 	}
 	return late
+}
+
+// B430. The cluster's time reaches a cell's timestamp only while no master leads, though it was written well before that.
+func TestBugTheOracleMissesAFailoverThatATimestampFallsIn(t *testing.T) {
+	for name, before := range map[string]func(*oracle){
+		"after an outage": func(o *oracle) {
+			o.moveClocks(-6700 * time.Millisecond)
+			o.probeFor(time.Minute)
+			o.write("s", true)
+			restore := o.blackout(o.r)
+			o.stayOff(30 * time.Second)
+			restore()
+			o.awaitService()
+			o.delayBy(30 * time.Second)
+		},
+		"after the clocks go back": func(o *oracle) {
+			o.write("s", false)
+			o.moveClocks(-8 * time.Second)
+			o.probeFor(4 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, calm(), func(tr *trial) {
+				o := newOracle(tr, rand.New(rand.NewPCG(1, 2)), new(tally))
+				before(o)
+				restart := o.killMastersFor(15 * time.Second)
+				o.probeFor(15 * time.Second)
+				restart()
+				o.probeFor(15 * time.Second)
+			})
+		})
+	}
 }
