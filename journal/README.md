@@ -840,3 +840,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2434](2434-b434-a-limited-import-gave-up.md) B434: An import gave up while it wrote at its token's full rate
 - [2441](2441-b441-a-wider-filter-and-a-restart.md) B441: A wider filter and a restart put retained readings back
 - [2430](2430-b430-the-oracle-missed-a-failover.md) B430: the oracle of expiry missed a failover that a timestamp fell in
+- [2437](2437-b437-a-cell-from-just-before-a-failover.md) B437: a cell from just before a failover waits for a leader
+- [2438](2438-b438-an-overwritten-value-after-version-1.md) B438: a confirmed upgrade from version 1 brings back an overwritten value

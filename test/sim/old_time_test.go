@@ -10,6 +10,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/model/schema"
@@ -136,12 +137,7 @@ func TestNoCellReturnsAtTheUpgradeFromVersion1(t *testing.T) {
 			return table, 0, -time.Hour
 		},
 		"an overwritten value under right clocks": func(v *versions) (*tern.Table, time.Duration, time.Duration) {
-			return v.overwriteAndOutlive(time.Hour, func() {
-				defer skew(day, v.nodes()...)()
-				_, err := v.admin.ExpireOverdue(v.within(serviceLimit), time.Now().Add(day))
-				v.must(err)
-				time.Sleep(time.Minute)
-			}), day, 0
+			return v.overwriteUnderClocksADayFast(), day, 0
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -149,15 +145,7 @@ func TestNoCellReturnsAtTheUpgradeFromVersion1(t *testing.T) {
 				v := st.newVersions()
 				table, before, after := expire(v)
 				v.requireValues(table, "a")
-				client, err := catalog.NewClient(st.within(serviceLimit), st.registry, st.pool)
-				st.must(err)
-				rows := st.rows(aging)
-				old := rows[0]
-				old.Contents.Reached, old.Contents.Steps, old.Contents.Ahead = clock.Horizon{}, 0, false
-				outcomes, err := client.Commit(st.within(serviceLimit), []catalog.Change{catalog.Replace(rows, []*catalog.Row{&old})})
-				if st.must(err); outcomes[0] != catalog.Applied {
-					st.must(fmt.Errorf("the tablet's row was not rewritten: %v", outcomes))
-				}
+				st.forgetHorizon()
 				restore := v.blackout(nil)
 				v.leaveOldTime(time.Now().Add(before), nil)
 				setRight := skew(after, v.nodes()...)
@@ -253,4 +241,43 @@ func (v *versions) putAmongLastingCells(table *tern.Table, row string) {
 		v.must(table.Apply(v.within(serviceLimit), fmt.Append(nil, "k", i), tern.Put("f", nil, tern.At(time.Now().Add(day)), nil)))
 	}
 	v.must(v.admin.Flush(v.within(serviceLimit), aging))
+}
+
+// forgetHorizon leaves the row of the aging table as cluster version 1 did.
+func (st *stage) forgetHorizon() {
+	client, err := catalog.NewClient(st.within(serviceLimit), st.registry, st.pool)
+	st.must(err)
+	rows := st.rows(aging)
+	old := rows[0]
+	old.Contents.Reached, old.Contents.Steps, old.Contents.Ahead = clock.Horizon{}, 0, false
+	outcomes, err := client.Commit(st.within(serviceLimit), []catalog.Change{catalog.Replace(rows, []*catalog.Row{&old})})
+	if st.must(err); outcomes[0] != catalog.Applied {
+		st.must(fmt.Errorf("the tablet's row was not rewritten: %v", outcomes))
+	}
+}
+
+// Version 1 has deleted a value under fast clocks, and kept the one that it had replaced.
+func TestBugAConfirmedUpgradeBringsBackAnOverwrittenValue(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		v := st.newVersions()
+		table := v.overwriteUnderClocksADayFast()
+		st.forgetHorizon()
+		restore := v.blackout(nil)
+		v.leaveOldTime(time.Now().Add(day), nil)
+		restore()
+		v.must(v.admin.ConfirmTime(v.within(serviceLimit), time.Now()))
+		row, err := table.Get(v.within(serviceLimit), []byte("a"))
+		if v.must(err); len(row.Cells) > 0 && string(row.Cells[0].Value) == "old" {
+			testkit.KnownBug(t, 438)("the overwritten value has returned")
+		}
+	})
+}
+
+func (v *versions) overwriteUnderClocksADayFast() *tern.Table {
+	return v.overwriteAndOutlive(time.Hour, func() {
+		defer skew(day, v.nodes()...)()
+		_, err := v.admin.ExpireOverdue(v.within(serviceLimit), time.Now().Add(day))
+		v.must(err)
+		time.Sleep(time.Minute)
+	})
 }

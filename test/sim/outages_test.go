@@ -383,3 +383,15 @@ func (v *versions) requireExpired(table *tern.Table, key string, late testkit.Er
 		late("row %s has %d cells that are overdue", key, len(row.Cells))
 	}
 }
+
+// No server has vouched for the timestamp, and one that is paused could yet choose it.
+func TestBugACellFromJustBeforeAFailoverWaitsForALeader(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		table := v.createAging(tern.Rule{MaxAge: 2 * time.Second})
+		v.awaitPut(table, "before")
+		v.must(table.Apply(v.within(serviceLimit), []byte("a"), tern.Put("f", nil, tern.At(time.Now()), []byte("v"))))
+		defer (&stage{trial: v.trial}).killMasters()()
+		time.Sleep(6 * time.Second)
+		v.requireExpired(table, "a", testkit.KnownBug(t, 437))
+	})
+}
