@@ -61,7 +61,8 @@ const (
 // A node whose disk cannot read its copy counts as one that stays away, once an attempt
 // with that disk has failed or has run for unreadableAfter. So does one that the other two cannot reach.
 //
-// If the writer left a node out, neither of the others may stay away or be on an unconfirmed folder, unless the last has not restarted, or saw the writer's stream end.
+// If the writer left a node out, neither of the others may stay away or be on an unconfirmed folder,
+// unless the last has not restarted, or saw the writer's stream end.
 func Seal(ctx context.Context, reg *registry.Registry, fc *files.Client, incarnation ids.Incarnation) error {
 	return seal(ctx, reg, sealer{files: fc}, incarnation)
 }
