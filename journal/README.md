@@ -842,3 +842,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2430](2430-b430-the-oracle-missed-a-failover.md) B430: the oracle of expiry missed a failover that a timestamp fell in
 - [2437](2437-b437-a-cell-from-just-before-a-failover.md) B437: a cell from just before a failover waits for a leader
 - [2438](2438-b438-an-overwritten-value-after-version-1.md) B438: a confirmed upgrade from version 1 brings back an overwritten value
+- [2292](2292-b292-a-drop-made-no-room.md) B292: dropping rows freed nothing on small, full disks

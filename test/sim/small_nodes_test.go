@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/storage/storefmt"
 )
 
@@ -70,7 +69,6 @@ func TestBugAFullNodeThatLacksFilesStopsDrains(t *testing.T) {
 
 // What is left of the one large file is more than the reserve, of 8 MiB.
 func TestBugADropOfRowsFreesNothingOnSmallFullDisks(t *testing.T) {
-	testkit.Slow(t)
 	s := smallDisks()
 	s.capacity = 64 << 20
 	onStage(t, s, func(st *stage) {
@@ -99,7 +97,7 @@ func TestBugADropOfRowsFreesNothingOnSmallFullDisks(t *testing.T) {
 		}
 		st.must(st.admin.DropRows(st.within(serviceLimit), notes, tern.Range(nil, []byte("a32"))))
 		if !takes("b", 75) {
-			testkit.KnownBug(t, 292)("75 s after 8 MiB were dropped, the disks are still full")
+			t.Errorf("75 s after 8 MiB were dropped, the disks are still full")
 		}
 		st.expect("a31", "")
 		st.expect("a32", value)

@@ -23,6 +23,7 @@ type inventory struct {
 	// flushed estimates how much of log needs no more room to be flushed. It rises with the
 	// bytes of flushes, and falls as segments are deleted. It is between zero and log.
 	flushed int64
+	largest int64 // Of the sorted files. It is -1 if it has to be looked for.
 }
 
 type shelf map[storefmt.Name]*item
@@ -56,7 +57,25 @@ func (v *inventory) count(name storefmt.Name, bytes int64) {
 	if v.used += bytes; name.Segment {
 		v.log += bytes
 		v.flushed = max(0, min(v.flushed+min(bytes, 0), v.log))
+	} else if bytes < 0 && -bytes == v.largest {
+		v.largest = -1
+	} else if v.largest >= 0 {
+		v.largest = max(v.largest, bytes)
 	}
+}
+
+func (v *inventory) largestSorted() int64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.largest < 0 {
+		v.largest = 0
+		for _, shelf := range v.sorted {
+			for _, it := range shelf {
+				v.largest = max(v.largest, it.bytes)
+			}
+		}
+	}
+	return v.largest
 }
 
 // put notes a copy that is new, or has been written anew.

@@ -31,6 +31,7 @@ type space struct {
 	used    int64
 	log     int64 // The part of used that is log.
 	flushed int64 // About how much of log has been flushed already.
+	largest int64 // The size of the largest sorted file.
 }
 
 func (s space) reserve() int64 {
@@ -44,11 +45,14 @@ func (s space) slack() int64 { return s.free() - s.log }
 
 // full reports whether to ask for no more writes. A node that has done so waits for
 // a little more room than that, so as not to change its mind with each file.
+//
+// Dropped rows free their room only once the rest of their file has been rewritten, which is up to four fifths of it.
 func (s space) full(already bool) bool {
+	kept := max(s.reserve(), s.largest/5*4+s.reserve()/2)
 	if already {
-		return s.slack() < s.reserve()*5/4
+		kept += s.reserve() / 4
 	}
-	return s.slack() < s.reserve()
+	return s.slack() < kept
 }
 
 // logRoom is how many more bytes the logs of tables may take. Beyond that the node could
@@ -90,7 +94,7 @@ func (s space) admits(priority storerpc.Priority, bytes int64) bool {
 
 func (s *store) space() space {
 	used, log, flushed := s.inventory.bytes()
-	return space{size: s.size.Load(), used: used, log: log, flushed: flushed}
+	return space{size: s.size.Load(), used: used, log: log, flushed: flushed, largest: s.inventory.largestSorted()}
 }
 
 // measure asks the file system, which others may be filling too.
