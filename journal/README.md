@@ -843,3 +843,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2437](2437-b437-a-cell-from-just-before-a-failover.md) B437: a cell from just before a failover waits for a leader
 - [2438](2438-b438-an-overwritten-value-after-version-1.md) B438: a confirmed upgrade from version 1 brings back an overwritten value
 - [2292](2292-b292-a-drop-made-no-room.md) B292: dropping rows freed nothing on small, full disks
+- [2442](2442-b442-a-huge-cell-stopped-all-merges.md) B442: one merge of a huge cell stopped other tables' writes
+- [2443](2443-b443-recent-slices-side-by-side.md) B443: joining tablets stopped their writes

@@ -372,8 +372,9 @@ func (w windows) recent() []int {
 func (w windows) deepest() (int, []int) {
 	depth, crowd := deepestRow(w.Slices)
 	depth = max(depth-lateAllowance, min(depth, 1))
-	if recent := w.recent(); len(recent) > depth {
-		depth, crowd = len(recent), recent
+	recent := w.recent()
+	if overlapping := depthOf(w.Slices, recent); overlapping > depth {
+		depth, crowd = overlapping, recent
 	}
 	if excess := len(w.Slices) - 2*maxWindowedSlices; excess > 0 && MaxDepth+excess > depth {
 		depth, crowd = MaxDepth+excess, allOf(w.Slices)

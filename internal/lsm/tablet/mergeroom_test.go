@@ -3,6 +3,7 @@ package tablet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -86,5 +87,23 @@ func TestBugMergesOfHugeCellsTakeTurns(t *testing.T) {
 			}})
 			return err
 		}))
+	})
+}
+
+func TestBugAMergeOfAHugeCellStopsAllOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1<<20)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		add := func(ctx context.Context, bytes int64) error {
+			account, release := r.env.mergeAccount(ctx)
+			t.Cleanup(release)
+			return account.Add(bytes)
+		}
+		r.check(add(ctx, 1<<30))
+		r.check(add(ctx, 70<<20))
+		if err := add(WithoutWaitingForRoom(ctx), 1<<30); !errors.Is(err, ErrNoMergeRoom) {
+			t.Errorf("a second merge of huge cells got %v", err)
+		}
 	})
 }
