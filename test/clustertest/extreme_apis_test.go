@@ -137,9 +137,10 @@ func TestNoExtremeHTTPRequestEndsANode(t *testing.T) {
 		if next := answer.Header().Get("Location"); answer.Code == http.StatusSeeOther {
 			answer = send(http.MethodGet, "/v1"+next[strings.Index(next, "/writes/"):], "")
 		}
-		if answer.Code == http.StatusOK {
+		switch answer.Code {
+		case http.StatusOK:
 			succeeded[method+" "+path] = true
-		} else if answer.Code == http.StatusInternalServerError {
+		case http.StatusInternalServerError:
 			t.Errorf("%s %s?%s: %s", method, path, query.Encode(), answer.Body)
 		}
 	}
