@@ -130,7 +130,6 @@ func (l *leader) removeMaster(ctx context.Context, request *wire.NodeName) (*rpc
 	}
 	if err == nil && wait > 0 {
 		_ = backoff.Sleep(ctx, wait)
-		_, err = l.canRemove(ctx, request.Name)
 	}
 	if err == nil && running {
 		err = l.requireOthersKnown(ctx, request.Name)
@@ -138,11 +137,25 @@ func (l *leader) removeMaster(ctx context.Context, request *wire.NodeName) (*rpc
 	if err != nil {
 		return nil, err
 	}
-	if err := l.master.Members.Remove(ctx, request.Name); err != nil {
-		return nil, lead.Halfway(err)
+	return nil, l.removeMember(ctx, request.Name)
+}
+
+// removeMember takes a master out of etcd if a majority runs without it. Calls take turns, or each would count the other's master.
+func (l *leader) removeMember(ctx context.Context, name string) error {
+	select {
+	case l.removalTurn <- struct{}{}:
+		defer func() { <-l.removalTurn }()
+	case <-ctx.Done():
+		return errs.New(errs.Busy, "the removal has yet to have its turn")
 	}
-	l.Log.Info("removed a master", "event", "admin", "master", request.Name, "why", "tern remove-master")
-	return nil, nil
+	if _, err := l.canRemove(ctx, name); err != nil {
+		return err
+	}
+	if err := l.master.Members.Remove(l.Ctx, name); err != nil { // A caller that hangs up does not end the turn early.
+		return lead.Halfway(err)
+	}
+	l.Log.Info("removed a master", "event", "admin", "master", name, "why", "tern remove-master")
+	return nil
 }
 
 // requireOthersKnown fails unless most storage nodes know of a master that is to stay. Any other node can learn of it from those.

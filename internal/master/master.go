@@ -142,6 +142,7 @@ type leader struct {
 
 	settingsTurn chan struct{}             // Held, by sending, for a call to etcd about them.
 	drainTurn    chan struct{}             // Likewise, while a drain is judged and marked.
+	removalTurn  chan struct{}             // Likewise, while a master is judged and removed.
 	allServed    atomic.Pointer[time.Time] // When a status last found no tablet unserved.
 }
 
@@ -316,9 +317,10 @@ func (m *master) stand(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l := &leader{master: m, resign: resign, began: time.Now(), settingsTurn: make(chan struct{}, 1), drainTurn: make(chan struct{}, 1), Term: &lead.Term{
+	l := &leader{master: m, resign: resign, began: time.Now(), Term: &lead.Term{
 		Ctx: ctx, Registry: m.Registry, AsLeader: term, Catalog: m.catalog, Files: m.files, Pool: m.Pool, Log: m.Log,
 	}}
+	l.settingsTurn, l.drainTurn, l.removalTurn = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	if err := l.readSettings(ctx); err != nil {
 		return err
 	}

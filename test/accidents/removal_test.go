@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/terntables/tern"
 )
@@ -59,4 +60,29 @@ func TestBugTheFolderOfARemovedMasterRecovers(t *testing.T) {
 	c.must("recovering", c.tern("recover-master", "--accept-loss", c.dir("master3")))
 	c.start("master3")
 	c.must("reading the table", c.within(timeout, func() error { return c.verifyTable("t", c.acked["t"]) }))
+}
+
+// B444. Each waits for the silent master, and meanwhile counts the one that the other removes.
+func TestBugTwoRemovalsAtOnceEndTheQuorum(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{masters: 3})
+	c.launch("master4", "--join", "--peers", c.peers(numbered("master", 4)...))
+	mustSay(c, c.addr("master4", "--listen"), "status", "--json")
+	admin := connectClient(c)
+	status, err := admin.Status(c.ctx)
+	c.must("asking who leads", err)
+	others := slices.DeleteFunc(numbered("master", 4), func(name string) bool { return name == status.Leader })
+	_, err = c.run(timeout, nil, "safe-to-stop", others[0], "--wait", "50s")
+	c.must("waiting for all masters", err)
+	outcomes := make(chan error, 2)
+	for _, name := range others[1:] {
+		go func() { outcomes <- admin.RemoveMaster(c.ctx, name) }()
+		c.wait(400 * time.Millisecond)
+	}
+	c.wait(4 * time.Second) // A removal waits for 6 s before it acts.
+	c.signal(syscall.SIGSTOP, others[0])
+	if first, second := <-outcomes, <-outcomes; first == nil && second == nil {
+		t.Fatal("of four masters one is paused, and two others were removed")
+	}
+	c.signal(syscall.SIGCONT, others[0])
 }
