@@ -845,3 +845,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2292](2292-b292-a-drop-made-no-room.md) B292: dropping rows freed nothing on small, full disks
 - [2442](2442-b442-a-huge-cell-stopped-all-merges.md) B442: one merge of a huge cell stopped other tables' writes
 - [2443](2443-b443-recent-slices-side-by-side.md) B443: joining tablets stopped their writes
+- [2444](2444-b444-two-removals-of-masters.md) B444: two removals of masters at once ended the quorum
+- [2445](2445-b445-sync-gave-up-while-it-read.md) B445: `sync` gave up while it read
+- [2446](2446-b446-a-trial-on-a-narrow-link.md) B446: a sound bucket behind a narrow link was refused
+- [2447](2447-b447-sync-confirmed-unfetched-files.md) B447: `sync` confirmed files that it could not read

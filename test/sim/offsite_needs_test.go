@@ -50,13 +50,24 @@ func (s *sites) restoreUnfetched() (point tern.OffsitePoint, fetch func()) {
 	return point, fetch
 }
 
+// unconfirmedPoint is syncCopy for a site that cannot read the files which it has yet to fetch. It takes the point, and the call fails.
+func (tr *trial) unconfirmedPoint(url string) tern.OffsitePoint {
+	tr.t.Helper()
+	began, before := time.Now(), len(pointsIn(tr.bucket, url))
+	_, err := tr.admin.SyncOffsite(tr.within(20 * time.Second))
+	if taken := len(pointsIn(tr.bucket, url)) - before; err == nil || taken < 2 { // The first may have begun before the call.
+		tr.must(fmt.Errorf("%d points were taken, and the sync says: %v", taken, fmt.Sprint(err)))
+	}
+	return tern.OffsitePoint{Began: began.UnixMicro() + 1, Ended: time.Now().UnixMicro()}
+}
+
 // foundUnfetched founds a site whose own copy has a point that names the first copy's files.
 func (s *sites) foundUnfetched() (site *trial, url string, point tern.OffsitePoint) {
 	point = s.syncFiles()
 	defer s.holdFetches()()
 	site = s.restore(s.bucket, offsite.Choice{URL: s.url})
 	url = site.startCopy(onRequest)
-	site.syncCopy()
+	site.unconfirmedPoint(url)
 	return site, url, point
 }
 
@@ -170,7 +181,7 @@ func TestBugNoPointRestsOnAPinThatHasGone(t *testing.T) {
 		s.destroy()
 		second := s.restore(s.bucket, offsite.Choice{URL: s.url})
 		url := second.startCopy(onRequest)
-		second.syncCopy()
+		second.unconfirmedPoint(url)
 		s.deleteFolder(s.url + "/pins/")
 		time.AfterFunc(20*time.Second, fetch)
 		second.syncCopy()

@@ -387,7 +387,7 @@ func TestARestoredClusterIsRestoredBeforeItHasFetchedItsFiles(t *testing.T) {
 		second := s.restore(s.bucket, offsite.Choice{URL: s.url})
 		url := second.startCopy(tern.OffsiteSettings{Every: 2 * time.Second, History: 30 * time.Second})
 		s.recorded.drop(second, 3, 4) // A write that reads no file.
-		point := second.syncCopy()
+		point := second.unconfirmedPoint(url)
 		if err := second.admin.ReleaseOffsite(second.within(serviceLimit)); !errors.Is(err, tern.ErrRefused) {
 			t.Errorf("with files to fetch, a release says: %v", err)
 		}

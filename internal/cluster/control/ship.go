@@ -39,5 +39,5 @@ type ShippedPart struct {
 	Sources []ids.Volume // The off-site volumes that its rows name.
 	// AuditsBehind is by how much the last audit that had ended before the part was made is below the round's.
 	AuditsBehind uint64
-	Unread       int `cbor:",omitempty"` // The objects that the round's audit has yet to read through.
+	Unread       int64 `cbor:",omitempty"` // The bytes that the round's audit has yet to read.
 }

@@ -188,7 +188,9 @@ func (m *Manager) StartCopy(ctx context.Context, request *wire.StartOffsiteReque
 	if err := m.requireHome(ctx); err != nil {
 		return nil, err
 	}
-	if err := folder.Try(ctx); err != nil {
+	tried := lead.Busy(ctx) // A narrow link may take minutes. Each request fails by itself once it stands still.
+	err = folder.Try(ctx)
+	if tried(); err != nil {
 		return nil, errs.New(errs.Precondition, "the bucket must exist and work: %w", err)
 	}
 	recent, err := pointsSince(ctx, folder, m.lastRecord())

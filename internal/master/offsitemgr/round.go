@@ -55,7 +55,7 @@ type takenPoint struct {
 type auditing struct {
 	audit, auditsBehind uint64
 	thorough            bool
-	unread              int
+	unread              int64
 }
 
 // outcome is how a round went.
@@ -114,7 +114,10 @@ func (m *Manager) TakePoint(ctx context.Context, _ *rpc.None) (*wire.OffsitePoin
 	return &point.OffsitePoint, err
 }
 
-var errAuditing error = errs.New(errs.Busy, "one was taken, but the servers have yet to read all that it needs back from the bucket: allow more time")
+var errUnshipped = errors.New("they are not served, or their server is slow")
+
+var errAuditing error = errs.New(errs.Busy, "one was taken, but the servers have yet to read back all that it needs, with any files that a restored table "+
+	"has not fetched: check their buckets, or allow more time")
 
 // freshPoint returns a point that began after the call, and whose objects have all been seen in the bucket since.
 // If thorough, they have been read through.
@@ -132,7 +135,7 @@ func (m *Manager) freshPoint(ctx context.Context, thorough bool) (point takenPoi
 		return point, err
 	}
 	m.roundDue.Raise()
-	for unread := math.MaxInt; ; {
+	for unread := int64(math.MaxInt64); ; {
 		next := m.roundEnd.Next()
 		var last outcome
 		m.locked(func() { point, last = m.newest, m.outcome })
@@ -146,11 +149,13 @@ func (m *Manager) freshPoint(ctx context.Context, thorough bool) (point takenPoi
 		}
 		var again <-chan time.Time
 		if point.began.After(asked) {
-			last.failure, again = cmp.Or(last.failure, errAuditing), time.After(maxAskPause)
+			if again = time.After(maxAskPause); last.failure == nil || errors.Is(last.failure, errUnshipped) { // Servers are slow while they read.
+				last.failure = errAuditing
+			}
 			if point.unread < unread {
-				unread = point.unread
 				lead.Progress(ctx)
 			}
+			unread = point.unread // It rises when tablets move, or another audit begins.
 		}
 		select {
 		case <-next:
@@ -305,7 +310,7 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 		if len(late) == 0 {
 			return r.describe(ctx, tables, parts, tablets)
 		}
-		why = errs.New(errs.Busy, "some keys have not been shipped: %w", cmp.Or(failure, errors.New("they are not served, or their server is slow")))
+		why = errs.New(errs.Busy, "some keys have not been shipped: %w", cmp.Or(failure, errUnshipped))
 		r.locked(func() { r.outcome.late, r.outcome.failure = late, why })
 		if now := r.lastRecord(); now.Generation != r.record.Generation || now.Settings != r.record.Settings || !now.Running() {
 			return nil, errRestarted

@@ -56,6 +56,7 @@ type auditor struct {
 	// The latest control.ShipRequest.Audit, and the round that brought it.
 	asked, askedIn uint64
 	seen, scrubbed map[stored]sighting // For each object apart, since a tablet may bring its files in the middle of an audit.
+	reached        map[stored]sighting // The furthest that a scrub has read, so that one which keeps failing shows no progress.
 	lost           map[stored]error
 }
 
@@ -70,7 +71,7 @@ func newAuditor(folder offsite.Folder, client *files.Client) *auditor {
 	return &auditor{
 		folder: folder, client: client, limiter: rate.NewLimiter(scrubBytesPerS, scrubBurstBytes),
 		lookDue: notify.NewSignal(), scrubDue: notify.NewSignal(),
-		seen: map[stored]sighting{}, scrubbed: map[stored]sighting{}, lost: map[stored]error{},
+		seen: map[stored]sighting{}, scrubbed: map[stored]sighting{}, reached: map[stored]sighting{}, lost: map[stored]error{},
 	}
 }
 
@@ -89,8 +90,9 @@ func (a *auditor) check(ctx context.Context, r round, all inventory) (behind uin
 			a.asked, a.askedIn = r.audit, r.id
 		}
 		isNew, a.inventory = a.askedIn == r.id, all
-		maps.DeleteFunc(a.scrubbed, func(s stored, _ sighting) bool { return all[s].Bytes == 0 })
-		maps.DeleteFunc(a.seen, func(s stored, _ sighting) bool { return all[s].Bytes == 0 })
+		for _, sightings := range []map[stored]sighting{a.seen, a.scrubbed, a.reached} {
+			maps.DeleteFunc(sightings, func(s stored, _ sighting) bool { return all[s].Bytes == 0 })
+		}
 	})
 	ctx, cancel := context.WithTimeout(ctx, neededFilesWait)
 	defer cancel()
@@ -133,9 +135,13 @@ func (a *auditor) dueLocked(sightings map[stored]sighting) (list []stored) {
 }
 
 // unread returns control.ShippedPart.Unread.
-func (a *auditor) unread() (objects int) {
-	a.locked(func() { objects = len(a.dueLocked(a.scrubbed)) })
-	return objects
+func (a *auditor) unread() (bytes int64) {
+	a.locked(func() {
+		for _, s := range a.dueLocked(a.scrubbed) {
+			bytes += max(a.inventory[s].Bytes-a.reached[s].bytes, 1)
+		}
+	})
+	return bytes
 }
 
 func shuffled(all inventory) []stored {
@@ -165,7 +171,10 @@ func (a *auditor) latest() (audit uint64, all inventory) {
 }
 
 func (a *auditor) noteScrubbed(s stored, audit uint64) {
-	a.locked(func() { a.scrubbed[s] = sighting{audit, time.Now(), math.MaxInt64} })
+	a.locked(func() {
+		a.scrubbed[s] = sighting{audit, time.Now(), math.MaxInt64}
+		delete(a.reached, s)
+	})
 	a.advanced.Raise()
 }
 
@@ -206,7 +215,8 @@ func (a *auditor) keepLooking(ctx context.Context) {
 	}
 }
 
-// look reports for each object whether the bucket has said anything of it. For the files of a source, it is enough that the leader has read their pin.
+// look reports for each object whether the bucket has said anything of it. For the files of a source, it is enough
+// that the leader has read their pin: only a scrub confirms a point to a caller.
 func (a *auditor) look(ctx context.Context, all inventory, list []stored) (settled []bool) {
 	return parallel.Map(offsite.CallsAtOnce, list, func(s stored) bool {
 		from, err := a.open(ctx, s)
@@ -242,8 +252,7 @@ func (a *auditor) keepScrubbing(ctx context.Context) {
 			slices.SortStableFunc(list, func(x, y stored) int { return a.scrubbed[x].at.Compare(a.scrubbed[y].at) })
 		})
 		parallel.Each(packsAtOnce, list, func(_ int, s stored) {
-			// A source that does not answer is the restored table's problem, and must not keep its new writes from being confirmed.
-			if now, needed := a.latest(); now == audit && needed[s].Bytes > 0 && (a.settle(s, a.scrub(ctx, s, needed[s])) || s.file.Volume.Offsite()) {
+			if now, needed := a.latest(); now == audit && needed[s].Bytes > 0 && a.settle(s, a.scrub(ctx, s, needed[s])) {
 				a.noteScrubbed(s, audit)
 			}
 		})
@@ -256,23 +265,25 @@ func (a *auditor) scrub(ctx context.Context, s stored, want offsite.Fingerprint)
 	if err != nil {
 		return err
 	}
-	from = pacedReader{from, ctx, a}
+	from = pacedReader{from, ctx, a, s}
 	if s.isFile() {
 		return storefmt.CopySorted(io.Discard, from, s.file)
 	}
 	return want.Check(from)
 }
 
-// pacedReader keeps to the rate of a scrub.
+// pacedReader keeps to the rate of a scrub, and notes how far it has come.
 type pacedReader struct {
 	io.ReaderAt
 	ctx     context.Context
 	auditor *auditor
+	object  stored
 }
 
 func (r pacedReader) ReadAt(p []byte, off int64) (int, error) {
 	a := r.auditor
 	n, err := r.ReaderAt.ReadAt(p, off)
+	a.locked(func() { a.reached[r.object] = sighting{bytes: max(a.reached[r.object].bytes, off+int64(n))} })
 	for err == nil && !a.thorough.Load() && !a.limiter.AllowN(time.Now(), n) {
 		err = backoff.Sleep(r.ctx, lookEvery)
 	}

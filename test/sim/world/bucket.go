@@ -30,6 +30,7 @@ const (
 	BucketHangs               // It neither carries the request out nor answers.
 	BucketRefuses             // As when it is full.
 	BucketIsMute              // It carries the request out, and the answer is lost.
+	BucketIsSlow              // It answers just in time, and a trial takes minutes, as over a narrow link.
 )
 
 // Bucket is an object store. It belongs to no world, so it outlives a site. Its objects are named by their URLs.
@@ -122,6 +123,9 @@ func (s store) do(ctx context.Context, what, name string, request func()) error 
 		return failure
 	}
 	fault, delay := s.bucket.fault(what, s.prefix+name), bucketLatency
+	if fault == BucketIsSlow {
+		fault, delay = BucketWorks, bucketTimeout-time.Second
+	}
 	if fate == Late {
 		delay += Lateness
 	}
@@ -198,8 +202,14 @@ func (s store) Delete(ctx context.Context, names []string) error {
 
 func (store) Unfinished(context.Context) (map[string]string, error) { return nil, nil }
 func (store) Abort(context.Context, string, string) error           { return nil }
-func (store) Try(ctx context.Context) error                         { return backoff.Sleep(ctx, bucketLatency) }
 func (store) Refusal() error                                        { return nil }
+
+func (s store) Try(ctx context.Context) error {
+	if s.bucket.fault("bucket.try", s.prefix) == BucketIsSlow {
+		return backoff.Sleep(ctx, 2*time.Minute)
+	}
+	return backoff.Sleep(ctx, bucketLatency)
+}
 
 func (s store) Create(ctx context.Context, name string) s3.Writer {
 	return &upload{store: s, ctx: ctx, name: name}
