@@ -285,3 +285,31 @@ func TestBugNoNewTokenTakesTheNameOfOneThatAFoundingRestores(t *testing.T) {
 		site.must(site.awaitRestore())
 	})
 }
+
+// B450.
+func TestBugATableIsRestoredWithoutALogThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	simulateSites(t, calm(), onRequest, func(s *sites) {
+		flushed := s.syncFiles()
+		s.recorded.writeAll(s.trial)
+		whole := s.syncCopy()
+		restore := func(name string) error {
+			_, err := s.admin.RestoreOffsite(s.within(serviceLimit), name, recordedTable, time.UnixMicro(whole.Ended).Add(time.Second), tern.RestoreOptions{KeepRules: true})
+			return err
+		}
+		time.Sleep(2 * time.Second)
+		lost := s.bucket.Objects(s.url + "/logs/")
+		s.deleteFolder(s.url + "/logs/")
+		if restore("old") == nil {
+			t.Fatal("the table was restored without its log")
+		}
+		s.must(s.admin.AcceptLoss(s.within(serviceLimit), s.url))
+		s.must(restore("old"))
+		s.recorded.require(s.trial, "old", flushed)
+		for name, data := range lost {
+			s.bucket.Set(name, data)
+		}
+		s.must(restore("whole"))
+		s.recorded.require(s.trial, "whole", whole)
+	})
+}

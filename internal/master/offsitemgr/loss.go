@@ -21,11 +21,13 @@ func (m *Manager) AcceptLoss(ctx context.Context, url string) error {
 	}
 	var outcome error = errs.New(errs.NotFound, "no restore from %.200s lacks an object of log: tern offsite status has the copy's URL", url)
 	for _, source := range sources {
-		if source.URL != strings.TrimRight(url, "/") || !source.Pinned || source.Released {
+		if source.URL != strings.TrimRight(url, "/") || !source.Pinned {
 			continue
 		}
 		lost, err := m.lostLog(ctx, source)
-		if err != nil {
+		if source.Released && errs.Is(err, errs.Corrupt) { // Its point has been collected since.
+			continue
+		} else if err != nil {
 			return err
 		} else if len(lost) == 0 {
 			continue
@@ -42,12 +44,33 @@ func (m *Manager) AcceptLoss(ctx context.Context, url string) error {
 	return outcome
 }
 
+// givenUpBefore returns the objects of log that a new source lacks, and that a person has given up for another restore from its copy.
+// A table's restore that has failed is not resumed, but made again.
+func (m *Manager) givenUpBefore(ctx context.Context, source registry.Source) ([]uint64, error) {
+	earlier, err := m.Registry.Sources(ctx)
+	var givenUp []uint64
+	for _, s := range earlier {
+		if s.URL == source.URL {
+			givenUp = append(givenUp, s.GivenUp...)
+		}
+	}
+	if err != nil || len(givenUp) == 0 {
+		return nil, err
+	}
+	lost, err := m.lostLog(ctx, source) // One may have been put back.
+	return slices.DeleteFunc(lost, func(seq uint64) bool { return !slices.Contains(givenUp, seq) }), err
+}
+
 func (m *Manager) lostLog(ctx context.Context, source registry.Source) (lost []uint64, _ error) {
 	folder, err := offsite.Open(m.Files, source.URL)
 	if err != nil {
 		return nil, err
 	}
-	point, err := folder.Point(ctx, source.Pin)
+	name := source.Pin
+	if !source.Pinned || source.Released {
+		name = source.Original
+	}
+	point, err := folder.Point(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -221,8 +221,11 @@ func (m *Manager) importTable(ctx context.Context, source registry.Source, old, 
 		return 0, errs.New(errs.Busy, "another restore is under way: %w", err)
 	}
 	defer m.importing.Release(1)
-	source, err := m.AsLeader.AddSource(ctx, source)
-	if err != nil {
+	var err error
+	if source.GivenUp, err = m.givenUpBefore(ctx, source); err != nil {
+		return 0, err
+	}
+	if source, err = m.AsLeader.AddSource(ctx, source); err != nil {
 		return 0, errs.New(errs.Busy, "%w", err)
 	}
 	in, err := m.openImport(ctx, source)
