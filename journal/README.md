@@ -849,3 +849,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2445](2445-b445-sync-gave-up-while-it-read.md) B445: `sync` gave up while it read
 - [2446](2446-b446-a-trial-on-a-narrow-link.md) B446: a sound bucket behind a narrow link was refused
 - [2447](2447-b447-sync-confirmed-unfetched-files.md) B447: `sync` confirmed files that it could not read
+- [2450](2450-b450-accept-loss-and-a-tables-restore.md) B450: `accept-loss` did nothing for the restore of one table
+- [2451](2451-b451-tables-by-restored-records.md) B451: nodes answered about tables from a restored etcd

@@ -116,7 +116,7 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 		ctx, cancel := lead.Within(ctx, l.Ctx)
 		defer cancel()
 		if !slices.Contains(worksWithoutStores, string(method)) {
-			if err := m.files.CheckTimeline(ctx); err != nil {
+			if err := m.files.CheckRecords(ctx); err != nil {
 				return nil, err
 			}
 		}

@@ -209,7 +209,7 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		},
 		func() error {
 			inDoubt := func() bool { return m.doubt.Load() != nil || m.files.Unvouched() }
-			timeline := discovery.Timeline{Check: m.files.CheckTimeline, Successor: m.files.CheckSuccessor, InDoubt: inDoubt}
+			timeline := discovery.Timeline{Check: m.files.CheckRecords, Successor: m.files.CheckSuccessor, InDoubt: inDoubt}
 			timeline.Anchor = m.files.AnchorTable
 			_, err := discovery.Register(ctx, calls, m.Registry, m.catalog, m.Pool, timeline)
 			return err

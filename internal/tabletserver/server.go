@@ -246,7 +246,7 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) { s.masters, err = s.Registry.MirrorMasters(ctx); return err },
 		func() (err error) { s.watermark, err = s.Registry.MirrorWatermark(ctx); return err },
 		func() (err error) {
-			timeline := discovery.Timeline{Check: s.files.CheckTimeline, Successor: s.files.CheckSuccessor, InDoubt: s.files.Unvouched, Stale: s.stale}
+			timeline := discovery.Timeline{Check: s.files.CheckRecords, Successor: s.files.CheckSuccessor, InDoubt: s.files.Unvouched, Stale: s.stale}
 			timeline.Anchor = s.files.AnchorTable
 			s.tables, err = discovery.Register(ctx, calls, s.Registry, s.catalog, s.Pool, timeline)
 			return err

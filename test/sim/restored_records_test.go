@@ -229,3 +229,23 @@ func recoverByRestoredRecords(t *testing.T, stores int) {
 		}
 	})
 }
+
+// B451: the restore loses a table, and no storage node has looked at the records since.
+func TestBugNoTableIsDeniedByRestoredRecords(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		heal := st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd})
+		defer heal()
+		old := st.CopyEtcd()
+		st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "new", Families: []tern.Family{{Name: "f"}}}))
+		oldRecordsBump(st, old)()
+		st.RestartEtcd(old, func(kv.Store) {})
+		for range 10 {
+			if _, err := st.admin.DescribeTable(st.within(200*time.Millisecond), "new"); errors.Is(err, tern.ErrNotFound) {
+				t.Errorf("the table was acknowledged, but: %v", err)
+			}
+			if tables, err := st.admin.ListTables(st.within(200 * time.Millisecond)); err == nil && !strings.Contains(fmt.Sprint(tables), "new") {
+				t.Errorf("the list lacks the table: %v", tables)
+			}
+		}
+	})
+}

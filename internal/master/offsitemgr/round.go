@@ -425,7 +425,7 @@ func (r *round) describe(ctx context.Context, tables []schema.Table, parts []con
 		func() (err error) { p.Settings, err = r.Registry.Settings(ctx); return err },
 		func() (err error) { p.Instances, err = r.Registry.Instances(ctx); return err },
 		func() (err error) { watermark, err = r.Registry.Watermark(ctx); return err },
-		func() error { return r.Files.CheckTimeline(ctx) }, // Masters that have been replaced may lack tables.
+		func() error { return r.Files.CheckRecords(ctx) }, // Masters that have been replaced may lack tables.
 	)
 	p.Time = watermark.Record
 	return p, err

@@ -47,10 +47,11 @@ func (c *Client) Unvouched() bool { return len(c.View().Volumes) == 0 }
 
 // timelineChecks lets all the callers that arrive during one check share the next.
 type timelineChecks struct {
-	turn   chan struct{} // Held, by sending, during a check. It guards the last two fields.
-	begun  atomic.Int64  // Counts the checks.
-	latest int64         // The number of the last check that ran to its end,
-	result error         // and what it found.
+	turn   chan struct{}                     // Held, by sending, during a check. It guards the last two fields.
+	stamp  atomic.Pointer[timeline.Position] // See noteStamp.
+	begun  atomic.Int64                      // Counts the checks.
+	latest int64                             // The number of the last check that ran to its end,
+	result error                             // and what it found.
 }
 
 // CheckTimeline fails with errs.NotServing unless storage nodes say, after the call has begun, that they
@@ -83,7 +84,32 @@ func (c *Client) askForTimeline(ctx context.Context) error {
 }
 
 func (c *Client) vouchForTimeline(ctx context.Context, n *Node) error {
-	_, err := storerpc.ConfirmTimeline.Call(ctx, c.pool, n.Addr, &storerpc.ConfirmTimelineRequest{To: n.To, Timeline: c.pool.Timeline()})
+	reply, err := storerpc.ConfirmTimeline.Call(ctx, c.pool, n.Addr, &storerpc.ConfirmTimelineRequest{To: n.To, Timeline: c.pool.Timeline()})
+	if err == nil {
+		c.noteStamp(reply.Seen)
+	}
+	return err
+}
+
+// noteStamp keeps the latest stamp of this node's timeline that any storage node has reported.
+func (c *Client) noteStamp(seen timeline.Position) {
+	for stamp := &c.timelineChecks.stamp; uint64(seen.Timeline) == c.pool.Timeline(); {
+		known := stamp.Load()
+		if known != nil && known.Timeline == seen.Timeline && known.Stamp >= seen.Stamp || stamp.CompareAndSwap(known, &seen) {
+			return
+		}
+	}
+}
+
+// CheckRecords is CheckTimeline for a caller that is about to answer from etcd. It also fails if the records lack
+// a stamp that those storage nodes have, as when an outside etcd has been restored with no vote.
+func (c *Client) CheckRecords(ctx context.Context) error {
+	err := c.CheckTimeline(ctx)
+	if seen := c.timelineChecks.stamp.Load(); err == nil && seen != nil {
+		if err := c.CheckStamp(ctx, *seen); err != nil {
+			return errs.New(errs.NotServing, "comparing the masters' records with a storage node: %w", err)
+		}
+	}
 	return err
 }
 

@@ -365,8 +365,8 @@ func (s *store) isNode(ctx context.Context, addr string) bool {
 	return slices.ContainsFunc(stores, func(other registry.Store) bool { return other.Addr == addr })
 }
 
-func (s *store) vouch(_ context.Context, request *storerpc.ConfirmTimelineRequest) (*rpc.None, error) {
-	return nil, cmp.Or(s.errBehind(), s.Registry.Vouch(request.Timeline))
+func (s *store) vouch(_ context.Context, request *storerpc.ConfirmTimelineRequest) (*storerpc.ConfirmTimelineReply, error) {
+	return &storerpc.ConfirmTimelineReply{Seen: s.Registry.LastStamp()}, cmp.Or(s.errBehind(), s.Registry.Vouch(request.Timeline))
 }
 
 func (s *store) remember(ctx context.Context, request *storerpc.RememberRequest) (*storerpc.RememberReply, error) {

@@ -56,7 +56,7 @@ const (
 	// Reach tells whether another storage node answers this one within a second.
 	Reach = rpc.Method[ReachRequest, ReachReply]("store.reach")
 	// ConfirmTimeline succeeds if the node follows a timeline, and has heard of no later one.
-	ConfirmTimeline = rpc.Method[ConfirmTimelineRequest, rpc.None]("store.vouch")
+	ConfirmTimeline = rpc.Method[ConfirmTimelineRequest, ConfirmTimelineReply]("store.vouch")
 	// Remember succeeds once the node would object to masters whose records lack a stamp, even after a power cut.
 	Remember = rpc.Method[RememberRequest, RememberReply]("store.remember")
 	// PassOn has the node call Remember on another, which the caller may not reach. Cluster version 5 lacks it.
@@ -240,6 +240,11 @@ type ReachRequest struct {
 
 // ReachReply says how that went.
 type ReachReply struct{ Answered bool }
+
+// ConfirmTimelineReply has the node's last stamp. It is empty from a node before registry.Safeguards.
+type ConfirmTimelineReply struct {
+	Seen timeline.Position `cbor:",omitzero"`
+}
 
 // ConfirmTimelineRequest names the timeline of the caller.
 type ConfirmTimelineRequest struct {
