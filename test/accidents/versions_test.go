@@ -102,13 +102,21 @@ func theOldRollingSteps(t *testing.T, commit string) {
 // The label does not say which version has used the folder. A lone master that took it for a new one's raised the cluster's version for good.
 func TestANodeWithADamagedLabelWaitsForTheRestOfTheUpgrade(t *testing.T) {
 	t.Parallel()
+	upgradeWithHarmedLabels(t, func(label string) error { return os.WriteFile(label, []byte("damaged"), 0o600) })
+}
+
+// B452.
+func TestBugANodeWithADeletedLabelWaitsForTheRestOfTheUpgrade(t *testing.T) {
+	t.Parallel()
+	upgradeWithHarmedLabels(t, os.Remove)
+}
+
+func upgradeWithHarmedLabels(t *testing.T, harm func(label string) error) {
 	earlier, current := testkit.EarlierProgram(t, "82e4e8d6"), currentBinary(t)
 	c := newCluster(t, setup{binary: earlier})
 	c.fill("t")
 	nodes := []string{"master1", "store1"}
-	damage := func(node string) {
-		testkit.Check(t, os.WriteFile(filepath.Join(c.dir(node), "LABEL"), []byte("damaged"), 0o600))
-	}
+	damage := func(node string) { testkit.Check(t, harm(filepath.Join(c.dir(node), "LABEL"))) }
 	for _, node := range nodes {
 		c.stop(node)
 		damage(node)

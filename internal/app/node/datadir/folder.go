@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -86,9 +87,9 @@ func (f *Folder) claim(ctx context.Context, owner string) error {
 
 	f.label, err = ReadLabel(f.Path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist) && !f.hasData():
 		return f.relabel(Label{Owner: owner}, false)
-	case errs.Is(err, errs.Corrupt):
+	case errors.Is(err, fs.ErrNotExist) || errs.Is(err, errs.Corrupt):
 		// A node must be able to come back with a damaged disk. The label only guards against mistakes: the data
 		// beside it has checks of its own. An earlier program would take the folder too, so Upgrade replaces the label.
 		f.label = Label{Owner: owner, Earlier: true}
@@ -98,6 +99,14 @@ func (f *Folder) claim(ctx context.Context, owner string) error {
 		return fmt.Errorf("the folder %s belongs to %s, not to %s: choose another --dir", f.Path, f.label.Owner, owner)
 	}
 	return nil
+}
+
+// hasData reports whether a master or a storage node has left anything in the folder. Their subfolders may be new file systems.
+func (f *Folder) hasData() bool {
+	return slices.ContainsFunc([]string{"etcd", "data"}, func(name string) bool {
+		entries, _ := os.ReadDir(filepath.Join(f.Path, name)) // Whoever opens it reports the failure.
+		return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" })
+	})
 }
 
 // Label returns what the folder says of itself.
