@@ -185,16 +185,23 @@ func TestBugARevokedTokenWorksAtAServerThatMissesEtcd(t *testing.T) {
 	}
 }
 
-func TestBugAStorageNodeThatMissesEtcdShowsItsPagesToARevokedToken(t *testing.T) {
-	r := newRig(t, local.Options{Secure: true, Servers: 1})
+// cutOffStore starts a storage node that knows two tokens, and then cuts it off from etcd.
+func cutOffStore(t *testing.T, fromLeaderToo bool) (r *rig, _, _ string, shows func(token, page string) bool) {
+	r = newRig(t, local.Options{Secure: true, Servers: 1})
 	leaked, first := r.token("leaked", api.Grants{Admin: []string{"*"}}), r.node("master-1")
 	sound := r.token("sound", api.Grants{Admin: []string{"*"}})
 	linked, cut := context.WithCancel(r.ctx)
 	defer cut()
 	site := testkit.Addr(t)
-	tern(t, "store", "--name", "cut-off", "--dir", t.TempDir(), "--domain", "far", "--listen", testkit.Addr(t), "--http", site, "--pprof",
-		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
-	shows := func(token, page string) bool {
+	listen := testkit.Addr(t)
+	advertised := listen
+	if fromLeaderToo {
+		advertised = consoleRevokedRelay(linked, t, listen)
+	}
+	tern(t, "store", "--name", "cut-off", "--dir", t.TempDir(), "--domain", "far", "--listen", listen, "--http", site, "--pprof",
+		"--advertise", advertised, "--certs", first.Argv[slices.Index(first.Argv, "--certs")+1],
+		"--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
+	shows = func(token, page string) bool {
 		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+site+page, nil)
 		r.must(err)
 		request.Header.Set("Authorization", "Bearer "+token)
@@ -204,13 +211,24 @@ func TestBugAStorageNodeThatMissesEtcdShowsItsPagesToARevokedToken(t *testing.T)
 	eventually(t, "the node shows its pages", func() bool {
 		return shows("", "/healthz") && shows(leaked.Token, "/metrics") && shows(sound.Token, "/debug/pprof/")
 	})
+	return r, leaked.Token, sound.Token, shows
+}
 
-	cut()
+func TestBugAStorageNodeThatMissesEtcdShowsItsPagesToARevokedToken(t *testing.T) {
+	r, leaked, sound, shows := cutOffStore(t, false)
 	r.must(r.client.RevokeToken(r.ctx, "leaked"))
-	equal(t, "whether the revoked token is shown the metrics", shows(leaked.Token, "/metrics"), false)
+	equal(t, "whether the revoked token is shown the metrics", shows(leaked, "/metrics"), false)
 	if t.Failed() {
 		return
 	}
-	eventually(t, "the node, which may have missed a revocation, hides its profiles", func() bool { return !shows(sound.Token, "/debug/pprof/") })
-	equal(t, "whether a sound token is shown the metrics", shows(sound.Token, "/metrics"), true)
+	eventually(t, "the node, which may have missed a revocation, hides its profiles", func() bool { return !shows(sound, "/debug/pprof/") })
+	equal(t, "whether a sound token is shown the metrics", shows(sound, "/metrics"), true)
+}
+
+func TestBugAStorageNodeThatHearsNobodyShowsItsMetricsToARevokedToken(t *testing.T) {
+	r, leaked, _, shows := cutOffStore(t, true)
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	if shows(leaked, "/metrics") {
+		testkit.KnownBug(t, 453)("the revoked token is shown the metrics")
+	}
 }
