@@ -851,3 +851,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2447](2447-b447-sync-confirmed-unfetched-files.md) B447: `sync` confirmed files that it could not read
 - [2450](2450-b450-accept-loss-and-a-tables-restore.md) B450: `accept-loss` did nothing for the restore of one table
 - [2451](2451-b451-tables-by-restored-records.md) B451: nodes answered about tables from a restored etcd
+- [2448](2448-b448-a-long-paused-master-led.md) B448: a master of version 3 that nobody had seen led after the upgrade
+- [2452](2452-b452-a-deleted-label.md) B452: a deleted label skipped an upgrade's wait
+- [2172](2172-b172-late-consent-settles.md) B172: clients stayed out though the late storage nodes agreed
+- [2453](2453-b453-metrics-for-a-revoked-token.md) B453: a node that hears nobody shows its metrics to a revoked token

@@ -225,9 +225,8 @@ func TestAStorageNodeOfVersion3ThatSleptThroughTheRollKeepsSoundCopies(t *testin
 	c.mustServe()
 }
 
-// B363. It would lead when it woke, and drop what it does not know from the records.
-func TestBugTheVersionRisesBesideAPausedMasterOfVersion3(t *testing.T) {
-	t.Parallel()
+// twoMastersOfVersion3 use an outside etcd. The first leads, and the second has no service unit.
+func twoMastersOfVersion3(t *testing.T) *cluster {
 	c := newRig(t, testkit.EarlierProgram(t, testkit.Version3Commit))
 	startOutsideEtcd(c)
 	c.members = slices.Concat([]string{"master1"}, threeStores, []string{"server1"})
@@ -237,7 +236,13 @@ func TestBugTheVersionRisesBesideAPausedMasterOfVersion3(t *testing.T) {
 	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init") }))
 	c.launch("master2", c.flags["master1"]...)
 	mustSay(c, c.addr("master2", "--listen"), "status", "--json")
+	return c
+}
 
+// B363. It would lead when it woke, and drop what it does not know from the records.
+func TestBugTheVersionRisesBesideAPausedMasterOfVersion3(t *testing.T) {
+	t.Parallel()
+	c := twoMastersOfVersion3(t)
 	c.binary = currentBinary(t)
 	c.restart("master1")
 	mustSay(c, c.addr("master1", "--listen"), "status", "--json")
@@ -246,4 +251,31 @@ func TestBugTheVersionRisesBesideAPausedMasterOfVersion3(t *testing.T) {
 	c.mustServe()
 	c.wait(12 * time.Second)
 	mustSay(c, "stays at version 3", "status")
+}
+
+// B448. No master of this program has ever seen it, so the version rises. None has begun a timeline either, at which it would look.
+func TestBugALongPausedMasterOfVersion3LeadsAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	c := twoMastersOfVersion3(t)
+	c.signal(syscall.SIGSTOP, "master2")
+	c.wait(7 * time.Second) // Its lease ends.
+	c.binary = currentBinary(t)
+	c.launch("master3", c.flags["master1"]...)
+	mustSay(c, c.addr("master3", "--listen"), "status", "--json")
+	c.stop("master1")
+	mustLog(c, "master3", "no other master held the lease")
+	c.start("master1")
+	for _, node := range c.members[1:] {
+		c.restart(node)
+	}
+	mustLog(c, "master3", "raised the cluster's version")
+
+	c.stop("master1", "master3")
+	c.signal(syscall.SIGCONT, "master2")
+	mustLog(c, "master2", "standing for election again")
+	c.wait(3 * time.Second)
+	if strings.Contains(c.log("master2"), "no other master held the lease") {
+		t.Fatal("the master of version 3 has taken the lead")
+	}
+	c.mustServe()
 }

@@ -236,6 +236,23 @@ func TestBugAClientStaysOutThoughTheLateStorageNodesAgree(t *testing.T) {
 		})
 		time.Sleep(10 * time.Second)
 		boot()
+		st.requireNote(client, "acknowledged")
+	})
+}
+
+// What is left of B172. Images of all disks would show the client the same.
+func TestBugAClientStaysOutIfAllStorageNodesHaveRestartedToo(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client := st.warmClient()
+		defer client.Close()
+		st.put("a", "acknowledged")
+		st.keepReading(client)
+		var boot func()
+		st.loseLastRevisions(func() {
+			st.keepReading(client)
+			boot = toEach(st.stores, switchOff)
+		})
+		boot()
 		_, err := get(st.within(serviceLimit), client, "a")
 		if errors.Is(err, context.DeadlineExceeded) {
 			testkit.KnownBug(t, 172)("the client stays out: %v", err)

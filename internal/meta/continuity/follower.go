@@ -415,7 +415,7 @@ func (f *Follower) accept(ctx context.Context, s followerState, masters registry
 		// The cluster is older than timelines, so its first one has yet to be stored.
 		return errors.Join(errors.New("storing the cluster's first timeline"), f.raw.ReplaceHistory(ctx, masters, masters.History))
 	case masters.Holds(s.seen):
-		return nil
+		return f.voteLate(ctx, &s, masters)
 	case f.mayForget(s, masters) && s.followed.Current != 0:
 		return ErrStartAgain // Its memory may have records that are lost.
 	case f.mayForget(s, masters):

@@ -71,6 +71,10 @@ func (g *guard) CheckHistory(ctx context.Context, caller *wire.HistoryRequest) (
 	if !ok {
 		return reply, nil
 	}
+	if !reply.Continues { // Late votes may have settled it since the node entered its timeline.
+		now, err := f.raw.Identity(ctx)
+		reply.Continues = err == nil && now.Current == s.followed.Current && now.Settled(id)
+	}
 	// A process is not of a copy if a master of the caller's timeline has published the time since it joined. To have
 	// followed that timeline is not enough: with an outside etcd, a copy's nodes do so until its first master starts.
 	if joined, ran := f.entries.Load(id); ran && int64(joined.(kv.Revision)) < ended.Tick {

@@ -7,12 +7,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/snapshot"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
+
+// maxBallotBytes is enough for over a thousand storage nodes, and keeps a confirmation within etcd's limit on requests.
+const maxBallotBytes = 384 << 10
 
 // errOthersVoting is what a node waits for once it has done its part in a vote.
 var errOthersVoting = errors.New("the masters have restarted, and most storage nodes must confirm that their records are up to date")
@@ -48,10 +52,7 @@ func (f *Follower) consider(ctx context.Context, s *followerState, masters regis
 	}
 	s.undecided = f.Votes || f.Tallies
 	if f.Votes && !s.voted {
-		vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Disk: f.Disk, Time: string(*f.kept.stored.Load())}
-		vote.Addr, vote.InTouch = f.Addr, s.inTouch(masters)
-		vote.RanOn = s.served && !s.copied && masters.JustBefore(s.followed.Current)
-		vote.Copied, vote.Unmarked = s.copied && f.Copied, s.copied && f.Unmarked
+		vote := f.voteOn(s, masters)
 		if (masters.Cause == timeline.AcceptedLoss || masters.Recovers(s.seen)) && f.Saved != nil && !vote.Empty {
 			if err := f.offerAll(ctx, masters, &vote); err != nil {
 				return err
@@ -66,6 +67,37 @@ func (f *Follower) consider(ctx context.Context, s *followerState, masters regis
 		return f.tally(ctx, s, masters)
 	}
 	return errOthersVoting
+}
+
+func (f *Follower) voteOn(s *followerState, masters registry.Identity) timeline.Vote {
+	vote := timeline.Vote{Node: f.Name, Timeline: masters.Current, Seen: s.seen, Empty: s.cluster == "", Disk: f.Disk, Time: string(*f.kept.stored.Load())}
+	vote.Addr, vote.InTouch = f.Addr, s.inTouch(masters)
+	vote.RanOn = s.served && !s.copied && masters.JustBefore(s.followed.Current)
+	vote.Copied, vote.Unmarked = s.copied && f.Copied, s.copied && f.Unmarked
+	return vote
+}
+
+// voteLate adds the consent of a storage node that is about to enter a confirmed timeline to the ballot, if that lacks it.
+func (f *Follower) voteLate(ctx context.Context, s *followerState, masters registry.Identity) error {
+	if !f.Votes || s.seen.Timeline == masters.Current {
+		return nil
+	}
+	ctx = kv.Unchecked(ctx)
+	ballot, read, err := keyspace.Get[timeline.Ballot](ctx, f.raw.kv, keyspace.BallotKey)
+	if errs.Is(err, errs.Corrupt) { // That must keep no storage node out.
+		return nil
+	} else if err != nil || !ballot.Add(f.voteOn(s, masters)) {
+		return err
+	}
+	ops := []kv.Op{keyspace.Put(keyspace.BallotKey, ballot)}
+	if ballot.Settles() {
+		ops = []kv.Op{{Key: keyspace.BallotKey}, keyspace.Put(keyspace.SettledKey, ballot.Ended)}
+	}
+	written, err := f.raw.kv.Txn(ctx, []kv.Unchanged{masters.Unchanged, {Key: keyspace.BallotKey, Revision: read}}, ops...)
+	if err == nil && written == 0 {
+		err = errors.New("another storage node has just voted")
+	}
+	return err
 }
 
 // inTouch reports whether the node has run on, and followed the last timeline until less than a lease before its end.
@@ -143,6 +175,11 @@ func (f *Follower) confirm(ctx context.Context, masters registry.Identity, next 
 	regained, err := f.raw.RegainTime(ctx, masters, votes)
 	if err != nil {
 		return err
+	}
+	if ballot, open := next.OpenBallot(voters, votes); open {
+		if put := keyspace.Put(keyspace.BallotKey, ballot); len(put.Value) <= maxBallotBytes {
+			last = append(last, put)
+		}
 	}
 	return f.raw.ReplaceHistory(ctx, masters, next, slices.Concat(last, regained, orders)...)
 }

@@ -78,6 +78,9 @@ func (r *Registry) Identity(ctx context.Context) (Identity, error) {
 	}
 	history, err := decode[timeline.History](record)
 	i.History = history.StoredAt(int64(record.Revision))
+	if settled, damage := decode[timeline.ID](byKey[keyspace.SettledKey]); damage == nil { // Without it, nodes only stay out.
+		i.History = i.WithSettled(settled)
+	}
 	return i, err
 }
 

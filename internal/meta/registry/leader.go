@@ -87,7 +87,7 @@ func (r *Registry) MirrorMasters(ctx context.Context) (*Mirror[Leader], error) {
 
 // MirrorLeader follows the leader: there is one or none.
 func (r *Registry) MirrorLeader(ctx context.Context) (*Mirror[Leader], error) {
-	return mirror[Leader](ctx, r, keyspace.LeaderKey)
+	return mirrorKey[Leader](ctx, r, keyspace.LeaderKey)
 }
 
 // Confirm fails with errs.Precondition if the term had ended when it was called.

@@ -15,6 +15,7 @@ import (
 // may lag by any amount, so no promise may rest on it.
 type Mirror[T any] struct {
 	current atomic.Pointer[reflection[T]]
+	only    string // Unless it is empty, the one key that counts.
 
 	mu      sync.Mutex // Guards the fields below.
 	keys    []string   // In order.
@@ -69,6 +70,9 @@ func (m *Mirror[T]) endRest() {
 
 // apply makes all the changes or none. If afresh, they are all the records that there are.
 func (m *Mirror[T]) apply(changes []kv.Entry, afresh bool, decode func(kv.Entry) (T, error)) (err error) {
+	if m.only != "" {
+		changes = slices.DeleteFunc(slices.Clone(changes), func(e kv.Entry) bool { return e.Key != m.only })
+	}
 	values := make([]T, len(changes))
 	for i, e := range changes {
 		if e.Revision == 0 {
@@ -103,7 +107,15 @@ func mirror[T any](ctx context.Context, r *Registry, prefix string) (*Mirror[T],
 }
 
 func mirrorWith[T any](ctx context.Context, r *Registry, prefix string, decode func(kv.Entry) (T, error)) (*Mirror[T], error) {
-	m := new(Mirror[T])
+	return new(Mirror[T]).follow(ctx, r, prefix, decode)
+}
+
+// mirrorKey is mirror for one key, and none that begins with it.
+func mirrorKey[T any](ctx context.Context, r *Registry, key string) (*Mirror[T], error) {
+	return (&Mirror[T]{only: key}).follow(ctx, r, key, decode[T])
+}
+
+func (m *Mirror[T]) follow(ctx context.Context, r *Registry, prefix string, decode func(kv.Entry) (T, error)) (*Mirror[T], error) {
 	var revision kv.Revision
 	reload := func() error {
 		entries, at, err := r.kv.List(ctx, prefix)

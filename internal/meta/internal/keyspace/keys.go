@@ -48,6 +48,10 @@ const (
 	// A key here names the current timeline, while that is confirmed. Calls to etcd require it.
 	ConfirmedPrefix = ClusterKey + "/confirmed/"
 	VotesPrefix     = Root + "votes/"
+	// BallotKey holds a timeline.Ballot, and SettledKey the timeline that the last one has settled.
+	// They are apart from HistoryKey, whose revision must stay as it is during a timeline.
+	BallotKey  = Root + "ballot"
+	SettledKey = ClusterKey + "/settled"
 	// Followed by the name of a storage node that has objected too late. The value is what it had seen.
 	PassedOverPrefix = Root + "passed-over/"
 	// This key says why the records may lack files that are needed, until a person has confirmed them.
@@ -133,6 +137,8 @@ const (
 
 	// EarlierLeaderKey is the LeaderKey of the versions before Oldest.
 	EarlierLeaderKey = Root + "leader"
+	// BarKey begins with LeaderKey, so masters before Safeguards take it for a leader, and never stand.
+	BarKey = LeaderKey + "-later"
 )
 
 // Numbered returns a key that sorts by n.
@@ -151,7 +157,7 @@ var (
 	unsavedKeys = []string{
 		ClusterKey + "/", VotesPrefix, OffersPrefix, RestoringKey, DeletesHeldKey, SequenceKey, EventsPrefix, PagesPrefix, PinsPrefix, ComplaintsPrefix,
 		EarlierLeaderKey, LeaderKey, TurnKey, MastersPrefix, ServersPrefix, UnsteadyPrefix,
-		RunningPrefix, HeldPrefix, HeldRowsPrefix, ClosingPrefix, ReceiptsPrefix, StoppedPrefix, SwapKey, ReservedKey,
+		RunningPrefix, HeldPrefix, HeldRowsPrefix, ClosingPrefix, ReceiptsPrefix, StoppedPrefix, SwapKey, ReservedKey, BallotKey,
 	}
 	// routineKeys are prefixes of keys that change every second. An older value of one is still true.
 	routineKeys = []string{HorizonKey, TimeKey, CountsPrefix}
