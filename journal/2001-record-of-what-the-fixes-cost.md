@@ -95,3 +95,31 @@ The runs are numbered in their order. Both jobs reported `ok` in all six. Most f
 - The highest rate of either commit, since the load was fixed, or what a wait for a witness adds over a real network.
 - Whether the extra CPU and the writes to etcd last beyond the first seconds of an outage.
 - What any one fix costs. A cost with a zone down was expected of B330, but the commits differ by many others, and in two pairs a different zone died.
+
+## A second comparison
+
+Before is `26df3ad6`, and after is `6c971d88`. Between them lie the checksums through relays ([B385](2385-b385-a-relay-could-damage-cells.md)), the marks of scans (B299),
+padded probes (B278) and the further waits of a roll (B391, B392). The jobs and the machine were as above, and all twelve reported `ok`.
+
+| | before: 1 | 3 | 5 | after: 2 | 4 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Three servers,** at 1,998,000 readings/s | | | | | | |
+| batch p99, ms | 37 | 304 | 24 | 56 | 21 | 175 |
+| scan p99, ms | 4.9 | 4.8 | 5.0 | 4.5 | 4.3 | 4.7 |
+| CPU s per million | 3.67 | 3.49 | 3.34 | 3.43 | 3.38 | 3.21 |
+| **Sixty, calm,** at 199,000 | | | | | | |
+| batch p99, ms | 39 | 32 | 35 | 34 | 34 | 35 |
+| scan p99, ms | 6.4 | 3.6 | 3.8 | 4.7 | 4.1 | 7.0 |
+| server cores | 5.61 | 4.80 | 4.81 | 4.68 | 4.97 | 4.66 |
+| client cores | 2.05 | 1.75 | 1.75 | 1.84 | 1.82 | 1.87 |
+| **A zone dies** | | | | | | |
+| batch p99, s | 10.5 | 10.3 | 10.4 | 10.2 | 10.6 | 10.5 |
+| server cores | 10.9 | 10.9 | 10.5 | 12.1 | 11.1 | 11.8 |
+| **The zone is down** | | | | | | |
+| readings/s | 198,176 | 198,431 | 198,041 | 199,135 | 195,357 | 199,593 |
+| batch p99, ms | 91 | 99 | 69 | 75 | 98 | 75 |
+| scan p99, ms | 7.5 | 10.7 | 6.4 | 8.3 | 11.2 | 8.6 |
+| server cores | 8.46 | 7.38 | 6.70 | 6.90 | 7.64 | 7.19 |
+| storage cores | 2.87 | 2.56 | 2.29 | 2.29 | 2.57 | 2.41 |
+
+While a zone dies, the nodes use 9% more CPU by the medians, and more in every run. With the zone down, the p99 of scans is higher in each pair, in ranges that overlap. Three runs resolve no other cost.

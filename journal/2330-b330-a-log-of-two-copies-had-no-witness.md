@@ -27,6 +27,7 @@ The seal waits until it is back, or `tern forget-disk` or `--replaceable-disks` 
 
 Two cases of `sim.TestALogThatLeftANodeOutRecoversWithoutAPerson` leave the same disks as the loss, and required service. They are now `sim.TestALogThatLeftANodeOutRecoversOnceALostDiskIsGivenUp`, which requires the wait, its explanation and the row.
 The random schedules, the test of a disk that undoes its syncs, and three that wipe a disk beside a slow one have a person who runs `tern forget-disk` in just this case, and only once the status asks for it.
+So have `accidents.TestStoreWipedAndStoreBehind` and `accidents.TestOldCopyWrittenOverAStore`, which required service without one.
 
 ## Cost
 

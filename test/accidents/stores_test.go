@@ -113,6 +113,7 @@ func TestStoreWipedAndStoreBehind(t *testing.T) {
 	c.wipe("store1")
 	c.supervise(30*time.Second, "master1", "store1", "store3", "server1")
 	c.mustNotAnswerWrongly()
+	giveUpTheOtherHoldersDisk(c)
 	c.mustSurvive()
 }
 
@@ -216,6 +217,7 @@ func TestOldCopyWrittenOverAStore(t *testing.T) {
 	c.copyDir(c.snapshotDir("store1")+"/.", c.dir("store1"))
 	c.supervise(36*time.Second, "master1", "store1", "store3", "server1")
 	c.mustNotAnswerWrongly()
+	giveUpTheOtherHoldersDisk(c)
 	c.mustSurvive()
 }
 
@@ -328,4 +330,13 @@ func createATable(c *cluster) error {
 		_, err := c.run(probeLimit, nil, "table", "create", fmt.Sprint("v", attempts), "f", "--timeout", "3s")
 		return err
 	})
+}
+
+// giveUpTheOtherHoldersDisk starts store2. Its disk may have undone a write that only store1's old one has, so the status must ask for a person (B330).
+func giveUpTheOtherHoldersDisk(c *cluster) {
+	c.t.Helper()
+	c.start("store2")
+	mustSay(c, "forget-disk store1", "status")
+	c.mustNotAnswerWrongly()
+	c.must("giving up the disk", c.within(timeout, func() error { return c.tern("forget-disk", "store1") }))
 }
