@@ -442,7 +442,10 @@ func (f *Follower) accept(ctx context.Context, s followerState, masters registry
 
 // mayForget reports whether the node may go on without what it has seen and the masters lack.
 func (f *Follower) mayForget(s followerState, masters registry.Identity) bool {
-	return !f.Votes && masters.Settled(s.seen.Timeline)
+	if f.Votes {
+		return masters.Recovered(s.seen) && !masters.HasLost(s.seen)
+	}
+	return masters.Settled(s.seen.Timeline)
 }
 
 func (f *Follower) objection(s followerState, masters registry.Identity) string {

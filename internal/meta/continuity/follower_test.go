@@ -329,3 +329,37 @@ func TestAFolderThatIsBehindDoesNotEndTheDoubtOfACopy(t *testing.T) {
 		}
 	})
 }
+
+// B457. The node has seen revisions that the records lack, and comes after the vote.
+func TestBugAStorageNodeThatMissesARecoverysVoteStaysOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		cause      timeline.Cause
+		laterStamp int64
+		joins      bool
+	}{
+		"only the time went on": {cause: timeline.Recovery, joins: true},
+		"a stamp is lost":       {cause: timeline.Recovery, laterStamp: 1},
+		"nobody has recovered":  {cause: timeline.Restart},
+	} {
+		ctx, store := t.Context(), memkv.New()
+		masters := recordsIn(store)
+		confirm := func() {
+			proposed := must(masters.Identity(ctx))
+			confirmed, _ := proposed.Tally(nil, []timeline.Vote{{Node: "other", Timeline: proposed.Current}}, time.Minute)
+			check(masters.ReplaceHistory(ctx, proposed, confirmed))
+		}
+		check(masters.Found(ctx, "CLUSTER"))
+		confirm()
+		stamp := int64(must(store.Txn(ctx, nil, keyspace.Put(keyspace.StampKey, registry.StampRecord{}))))
+		seen := timeline.Position{Timeline: must(masters.Identity(ctx)).Current, Revision: stamp + 50, Tick: stamp + 50, Stamp: stamp + c.laterStamp}
+		check(masters.Propose(ctx, c.cause))
+		confirm()
+		node := NewFollower(store, FollowerConfig{
+			Name: "store", Log: slog.Default(), Votes: true, Cluster: "CLUSTER", Seen: seen,
+			Entered: func(timeline.ID) {}, Remember: func(string, timeline.Position) error { return nil },
+		})
+		if err := node.check(ctx, *node.last.Load()).err; (err == nil) != c.joins {
+			t.Errorf("%s, and the node says: %v", name, err)
+		}
+	}
+}

@@ -210,10 +210,25 @@ func (e Ended) hasStamp(seen Position) bool {
 	return e.Stamp == 0 || seen.Stamp <= e.Stamp && !e.Quiet.Excludes(seen)
 }
 
+// surelyHasStamp is hasStamp, but false if an earlier version has left either without one.
+func (e Ended) surelyHasStamp(seen Position) bool {
+	return e.Stamp != 0 && seen.Stamp != 0 && e.hasStamp(seen)
+}
+
+// Recovered is Recovers for a node that comes after the vote: a recovery has ended its timeline, and has every stamp that it has seen.
+func (h History) Recovered(seen Position) bool {
+	i := slices.IndexFunc(h.Past, func(e Ended) bool { return e.ID == seen.Timeline })
+	next := h.Generation
+	if i+1 < len(h.Past) {
+		next = h.Past[i+1].Generation
+	}
+	return i >= 0 && h.Past[i].Generation < next && h.Past[i].surelyHasStamp(seen)
+}
+
 // Recovers reports whether a proposed Recovery has every stamp that a node has seen, and so all that was acknowledged.
 func (h History) Recovers(seen Position) bool {
 	ended, ok := h.find(seen.Timeline)
-	return h.Cause == Recovery && ok && ended.ID == h.Past[len(h.Past)-1].ID && ended.Stamp != 0 && seen.Stamp != 0 && ended.hasStamp(seen)
+	return h.Cause == Recovery && ok && ended.ID == h.Past[len(h.Past)-1].ID && ended.surelyHasStamp(seen)
 }
 
 // Overrules reports whether the proposed timeline goes on without revisions that voters may have seen. It then takes a saved copy of the records.
@@ -226,7 +241,7 @@ func (h History) Overrules(votes []Vote) bool {
 // a Position, and the records lack no stamp that the node has seen.
 func (h History) WentOnWithout(seen Position) bool {
 	ended, ok := h.find(seen.Timeline)
-	return ok && ended.ID != h.Past[len(h.Past)-1].ID && ended.Stamp != 0 && seen.Stamp != 0 && ended.hasStamp(seen)
+	return ok && ended.ID != h.Past[len(h.Past)-1].ID && ended.surelyHasStamp(seen)
 }
 
 // Lacks says in words what records that do not hold a Position are missing.
