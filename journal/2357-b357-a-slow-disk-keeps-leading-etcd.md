@@ -10,11 +10,13 @@ Partly by reading. etcd's leader sends heartbeats between its syncs, so it goes 
 
 ## Fix
 
-None yet. A member with slow syncs should hand over the lead, and be left out of the roll call.
+That of B356, which ends the race. On a crowded machine the test's recovery then took 25 to 32 s in four runs, and with the earlier program it had not ended after 60 s.
+
+The slow member still leads etcd, so each step of a recovery waits for its syncs.
 
 ## Test
 
-`accidents.TestBugAMasterWithASlowDiskHoldsUpRecovery` is the expected failure.
+`accidents.TestBugAMasterWithASlowDiskHoldsUpRecovery`, which was the expected failure.
 
 ## Cost
 

@@ -40,7 +40,7 @@ func TestBugAMasterWithASlowDiskHoldsUpRecovery(t *testing.T) {
 	}
 	c.crash(tablets[0].Server)
 	if err := c.scans("t"); err != nil {
-		testkit.KnownBug(t, 357)("a dead server's tablet is unserved after %v: %v", timeout, err)
+		t.Errorf("a dead server's tablet is unserved after %v: %v", timeout, err)
 	}
 	strace.Kill()
 	c.mustServe()
