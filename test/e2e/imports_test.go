@@ -35,7 +35,8 @@ func TestBugPutTakesNoDateForMicroseconds(t *testing.T) {
 func TestBugATokenThatMayOnlyWriteDeletesInAClusterOfVersion5(t *testing.T) {
 	t.Parallel()
 	c, token := &cluster{t: t, dir: t.TempDir()}, filepath.Join(t.TempDir(), "token")
-	c.up = start(t, t.TempDir(), nil, testkit.EarlierProgram(t, testkit.Version5Commit), "up", "--dir", c.dir, "--port", "0", "--servers", "1", "--secure")
+	earlier := testkit.EarlierProgram(t, testkit.Version5Commit)
+	c.up = start(t, t.TempDir(), nil, earlier, "up", "--dir", c.dir, "--port", "0", "--servers", "1", "--secure")
 	t.Cleanup(func() {
 		_ = c.up.Cmd.Process.Signal(syscall.SIGTERM)
 		c.up.exitCode()
@@ -46,6 +47,6 @@ func TestBugATokenThatMayOnlyWriteDeletesInAClusterOfVersion5(t *testing.T) {
 	c.run("put t a r:v=1")
 	c.run("delete t a --token-file %s", token)
 	c.tern("get", "t", "a").fails()
-	c.run("table alter t --protected")
+	start(t, t.TempDir(), nil, earlier, "--cluster", c.file(), "table", "alter", "t", "--protected").succeeds() // This program would refuse.
 	c.tern("delete", "t", "a", "--token-file", token).fails("protected")
 }

@@ -221,6 +221,7 @@ func TestBugAStorageNodeThatMissesEtcdShowsItsPagesToARevokedToken(t *testing.T)
 	if t.Failed() {
 		return
 	}
+	r.kill("master-1") // Or the node would soon learn etcd's own address, and go round the cut.
 	eventually(t, "the node, which may have missed a revocation, hides its profiles", func() bool { return !shows(sound, "/debug/pprof/") })
 	equal(t, "whether a sound token is shown the metrics", shows(sound, "/metrics"), true)
 }
