@@ -856,3 +856,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2172](2172-b172-late-consent-settles.md) B172: clients stayed out though the late storage nodes agreed
 - [2453](2453-b453-metrics-for-a-revoked-token.md) B453: a node that hears nobody shows its metrics to a revoked token
 - [2457](2457-b457-a-late-node-after-a-recovery.md) B457: a storage node that missed a recovery's vote stayed out
+- [2459](2459-b459-one-late-answer-refused-a-removal.md) B459: one late answer refused the removal of a master

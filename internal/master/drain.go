@@ -2,6 +2,7 @@ package master
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -178,7 +179,20 @@ func (l *leader) requireOthersKnown(ctx context.Context, leaving string) error {
 	return nil
 }
 
-func (l *leader) canRemove(ctx context.Context, name string) (running bool, _ error) {
+// canRemove counts again, for as long as a lease lasts, while a master that holds one is late to answer.
+func (l *leader) canRemove(ctx context.Context, name string) (running bool, err error) {
+	var retry backoff.Backoff
+	for began := time.Now(); ; {
+		running, err = l.countWithout(ctx, name)
+		if !errors.Is(err, errMasterSilent) || time.Since(began) > l.master.LeaseTTL || retry.Wait(ctx) != nil {
+			return running, err
+		}
+	}
+}
+
+var errMasterSilent = errors.New("not all that have a lease answer")
+
+func (l *leader) countWithout(ctx context.Context, name string) (running bool, _ error) {
 	all, err := l.masters(ctx)
 	if err != nil {
 		return false, errs.New(errs.Busy, "%w", err)
@@ -189,10 +203,20 @@ func (l *leader) canRemove(ctx context.Context, name string) (running bool, _ er
 	}
 	running, rest := all[i].Up, len(all)-1
 	all[i].Up = false // To wait for its answer would only age those of the others.
+	requireMajority := func() error {
+		all = slices.DeleteFunc(all, func(m wire.MasterStatus) bool { return !m.Up })
+		if 2*len(all) > rest {
+			return nil
+		}
+		return errs.New(errs.Precondition,
+			"without %s, %d of %d masters would be running, which is no majority: start or remove those that are down, or add one", name, len(all), rest)
+	}
+	if err := requireMajority(); err != nil {
+		return false, err
+	}
 	l.askMasters(ctx, all)
-	if up := len(slices.DeleteFunc(all, func(m wire.MasterStatus) bool { return !m.Up })); 2*up <= rest {
-		return false, errs.New(errs.Precondition,
-			"without %s, %d of %d masters would be running, which is no majority: start or remove those that are down, or add one", name, up, rest)
+	if err := requireMajority(); err != nil {
+		return false, fmt.Errorf("%w (%w)", err, errMasterSilent)
 	}
 	return running, nil
 }

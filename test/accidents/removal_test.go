@@ -86,3 +86,21 @@ func TestBugTwoRemovalsAtOnceEndTheQuorum(t *testing.T) {
 	}
 	c.signal(syscall.SIGCONT, others[0])
 }
+
+// B459.
+func TestBugOneLateAnswerRefusesTheRemovalOfAMaster(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{masters: 3})
+	admin := connectClient(c)
+	status, err := admin.Status(c.ctx)
+	c.must("asking who leads", err)
+	others := slices.DeleteFunc(slices.Clone(threeMasters), func(name string) bool { return name == status.Leader })
+	_, err = c.run(timeout, nil, "safe-to-stop", others[0], "--wait", "50s")
+	c.must("waiting for all masters", err)
+	c.signal(syscall.SIGSTOP, others[0])
+	outcome := make(chan error, 1)
+	go func() { outcome <- admin.RemoveMaster(c.ctx, others[1]) }()
+	c.wait(2 * time.Second)
+	c.signal(syscall.SIGCONT, others[0])
+	c.must("removing a master", <-outcome)
+}
