@@ -45,8 +45,11 @@ groups:
         annotations:
           summary: Three or more servers have been fenced in half an hour. The console's events say why.
 
+      # An increase lacks what a process counted before it was first scraped. So in its first hour the whole count is taken.
       - alert: TernDiskFailing
-        expr: max_over_time(tern_store_failing[5m]) == 1 or increase(tern_store_damaged_copies_total[1h]) > 0
+        expr: |
+          max_over_time(tern_store_failing[5m]) == 1 or increase(tern_store_damaged_copies_total[1h]) > 0
+            or (tern_store_damaged_copies_total > 0 and on (job, instance) time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} fails writes, or has damaged a file. Check it, or replace it."
@@ -73,11 +76,13 @@ groups:
           summary: "One sync in a hundred takes over 250 ms on {{ $labels.instance }}. Check its disk."
 
       - alert: TernRepairsStuck
-        expr: tern_cluster_repairs > 0 and tern_cluster_repairs >= tern_cluster_repairs offset 30m
+        expr: |
+          tern_cluster_blocked_repairs > 0
+            or (tern_cluster_repairs > 0 and tern_cluster_repairs >= tern_cluster_repairs offset 15m)
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: Copies are missing, and no fewer than before. Run tern check, and see that the storage nodes have room.
+          summary: Copies are missing, and are not being rebuilt. Run tern check, and see that the storage nodes have room.
 
       - alert: TernWritesThrottled
         expr: tern_server_throttled_tablets > 0
@@ -159,7 +164,9 @@ groups:
           summary: "The bridge {{ $labels.instance }} is over a minute behind. See that the broker keeps its messages until it catches up."
 
       - alert: TernIngestSetsAside
-        expr: increase(tern_ingest_set_aside_total[1h]) > 0
+        expr: |
+          increase(tern_ingest_set_aside_total[1h]) > 0
+            or (tern_ingest_set_aside_total > 0 and on (job, instance) time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "The bridge {{ $labels.instance }} has set {{ $labels.reason }} messages aside. Scan its table of dead letters."

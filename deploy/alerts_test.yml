@@ -91,3 +91,20 @@ tests:
       - {series: 'tern_ingest_set_aside_total{reason="bad"}', values: 0x10 1x10}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing", alertname=~"TernIngest.*"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 5}]}
+
+  - name: counts from before the first scrape
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{instance="a"}', values: 0x70}
+      - {series: 'tern_store_damaged_copies_total{instance="a"}', values: 1x70}
+      - {series: 'tern_ingest_set_aside_total{instance="a", reason="bad"}', values: 1x70}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing", instance="a"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 2}]}
+      - {expr: 'ALERTS{instance="a"}', eval_time: 70m, exp_samples: []}
+
+  - name: a long repair whose files take a minute to be counted
+    interval: 1m
+    input_series:
+      - {series: 'tern_cluster_repairs', values: 0x59 1 9000-10x59}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing", alertname="TernRepairsStuck"}[2h])', eval_time: 2h, exp_samples: []}

@@ -857,3 +857,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2453](2453-b453-metrics-for-a-revoked-token.md) B453: a node that hears nobody shows its metrics to a revoked token
 - [2457](2457-b457-a-late-node-after-a-recovery.md) B457: a storage node that missed a recovery's vote stayed out
 - [2459](2459-b459-one-late-answer-refused-a-removal.md) B459: one late answer refused the removal of a master
+- [2449](2449-b449-first-errors-were-missed.md) B449: rates missed the first errors of each kind
+- [2454](2454-b454-early-ends-counted-as-failures.md) B454: scans that were ended early counted as failed
+- [2455](2455-b455-counts-before-the-first-scrape.md) B455: alerts missed what was counted before the first scrape
+- [2456](2456-b456-stuck-repairs-under-load.md) B456: `TernRepairsStuck` did not fire under load

@@ -114,6 +114,7 @@ type master struct {
 	catalog  *catalog.Client
 	late     *late.Guard
 	leading  atomic.Pointer[leader]
+	fences   atomic.Int64 // Of servers that had not been told to stop, in all its terms.
 	events   event.Log
 	hold     clustertime.Hold
 	heedless upgrade.Heedless
@@ -343,7 +344,7 @@ func (m *master) stand(ctx context.Context) error {
 
 // start sets the parts to work, each after those that it uses.
 func (l *leader) start(servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) {
-	l.serverMgr = servermgr.Start(l.Term, servers, drains)
+	l.serverMgr = servermgr.Start(l.Term, servers, drains, &l.master.fences)
 	l.time.CountAsFenced(func(id ids.Incarnation) bool { return wal.OnlyInDoubt(l.serverMgr.InDoubt(id)) })
 	l.time.RelayBy(func(id ids.Incarnation) string {
 		if m := l.serverMgr.Find(id); m != nil {

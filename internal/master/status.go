@@ -18,11 +18,11 @@ const longestRecovery = time.Minute
 
 // export lets Prometheus see into the master, and through it the cluster.
 func (m *master) export(calls *rpc.Server) {
-	calls.Observe = metrics.NewCalls(m.Metrics, "tern_call").ObserveNative
+	calls.Observe = metrics.NewCalls(m.Metrics, "tern_call").ExpectNative(calls.Registered()).ObserveNative
 	metrics.AtScrape(m.Metrics, func(report metrics.Report) {
+		report("tern_master_fences_total", "Servers that this master has fenced, and that had not been told to stop.", float64(m.fences.Load()))
 		l := m.leading.Load()
 		if report("tern_master_leading", "1 on the master that leads.", metrics.Flag(l != nil)); l != nil {
-			report("tern_master_fences_total", "Servers fenced in this term that had not been told to stop.", float64(l.serverMgr.Deaths()))
 			report("tern_cluster_unserved_seconds", "Since every tablet was last seen to be served.", l.unservedFor().Seconds())
 			l.watcher.Measure(report)
 			l.time.Measure(report)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -69,8 +71,12 @@ type method struct {
 	superviseAfter time.Duration
 }
 
-func (m *method) ended(trace *slowlog.Trace, took time.Duration, err error) {
+// ended is told whether the caller left in the middle of the answer. That is how it ends a scan early, and no failure.
+func (m *method) ended(trace *slowlog.Trace, took time.Duration, err error, left bool) {
 	m.slow.End(m.name, trace, took, err)
+	if left {
+		err = nil
+	}
 	if m.server.Observe != nil {
 		m.server.Observe(m.name, took, err)
 	}
@@ -93,6 +99,9 @@ func (s *Server) register(name string, h handler) {
 		s.handleTraces()
 	}
 }
+
+// Registered returns the names of the methods so far, in no order.
+func (s *Server) Registered() []string { return slices.Collect(maps.Keys(s.methods)) }
 
 // Limit lets n calls of some registered methods run at once. More wait a moment,
 // while callers that do not read their answers are cut off, and are then refused.
@@ -201,7 +210,14 @@ type Peer struct {
 }
 
 // Send sends the parts as one message.
-func (p *Peer) Send(parts ...[]byte) error { return p.session.send(frameData, parts...) }
+func (p *Peer) Send(parts ...[]byte) error {
+	p.session.answering.Store(true)
+	err := p.session.send(frameData, parts...)
+	if err != nil {
+		p.session.callerGone.Store(true)
+	}
+	return err
+}
 
 // SendLast holds a message back until the handler has returned nil, and sends it
 // in the frame that ends the call. A short answer then costs a single write.

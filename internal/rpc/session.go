@@ -47,6 +47,9 @@ type session struct {
 
 	dismissed atomic.Bool // The node is stopping, and has interrupted the reading. See Server.Emptied.
 
+	answering  atomic.Bool // The call under way has begun to stream its answer.
+	callerGone atomic.Bool // Its caller has hung up, or takes no more.
+
 	trace    slowlog.Trace  // Of the call under way.
 	method   *method        // Of the call under way. Nil if there is none, or it is unknown.
 	charged  *budget.Budget // Has the bytes of that call's request, unless they are few.
@@ -111,6 +114,8 @@ func (s *session) serveCall(ctx context.Context) error {
 	var reply [][]byte
 	began := time.Now()
 	s.trace.Begin(began)
+	s.answering.Store(false)
+	s.callerGone.Store(false)
 	if err = refusal; err == nil {
 		reply, err = s.dispatch(ctx, call)
 	}
@@ -118,7 +123,7 @@ func (s *session) serveCall(ctx context.Context) error {
 		return ctx.Err()
 	}
 	if s.method != nil {
-		s.method.ended(&s.trace, time.Since(began), err)
+		s.method.ended(&s.trace, time.Since(began), err, s.answering.Load() && s.callerGone.Load())
 	}
 	// One that calls again before it has the answer is not seen to take answers.
 	patient := refusal == nil && !s.calledEarly()

@@ -49,6 +49,7 @@ func (s *session) onHangUp(f func()) {
 	go func() {
 		defer close(done)
 		if _, err := s.reader.Peek(1); err != nil {
+			s.callerGone.Store(true)
 			f()
 		}
 	}()

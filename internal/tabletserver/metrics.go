@@ -19,7 +19,6 @@ import (
 // export lets Prometheus and the console see into the server.
 func (s *server) export(calls *rpc.Server) {
 	timed := metrics.NewCalls(s.Metrics, "tern_call")
-	calls.Observe = timed.ObserveNative
 	calls.LogSlow(&s.slow, string(wire.Write), string(wire.CheckAndMutate), string(wire.Modify), string(wire.Read), string(wire.Reduce),
 		string(wire.RelayWrite), string(relay.Deliver), string(wire.Locate), string(catalog.List), string(catalog.Get), string(catalog.Swap), string(control.Open))
 	metrics.AtScrape(s.Metrics, s.measure)
@@ -36,6 +35,7 @@ func (s *server) export(calls *rpc.Server) {
 	handle(s, calls, control.Examine, func(_ context.Context, in *incarnation, at *wire.Location) (*wire.Condition, error) {
 		return in.groups[at.Table.Group()].Examine(at)
 	})
+	calls.Observe = timed.ExpectNative(calls.Registered()).ObserveNative
 }
 
 func (s *server) measure(report metrics.Report) {

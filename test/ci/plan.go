@@ -98,6 +98,8 @@ func stepsOf(pkg goPackage, t goTest) []string {
 		return []string{"accidents"}
 	case pkg.dir == e2e && strings.Contains(t.name, "Python"):
 		return []string{"python"}
+	case pkg.dir == e2e && strings.Contains(t.name, "Prometheus"):
+		return []string{"alerts"}
 	}
 	return []string{"test", "race"}
 }
@@ -146,6 +148,9 @@ func (p planner) test(step string, pkg goPackage, t goTest) *job {
 			plain, path := p.program(false) // These tests look for races in the bridge, and others do in the nodes.
 			j.needs, j.env = append(j.needs, p.task("install_ingest"), plain), append(j.env, "TERN_INSTALLED=1", "TERN_NODE_BINARY="+path)
 		}
+	}
+	if step == "alerts" {
+		j.needs, j.env = append(j.needs, p.task("fetch_prometheus"), p.task("install_mosquitto")), append(j.env, "TERN_INSTALLED=1")
 	}
 	if (step == "python" || step == "bugs") && strings.Contains(t.name, "Python") {
 		python := filepath.Join(cacheDir(), "python", "bin", "python")

@@ -35,10 +35,16 @@ func newRig(t testing.TB, o local.Options) *rig {
 	if t, ok := t.(*testing.T); ok {
 		t.Parallel()
 	}
+	o.Dir = t.TempDir()
+	return startRig(t, o)
+}
+
+// startRig is newRig for a test that chooses its folder, and does not wait for a turn among the parallel ones.
+func startRig(t testing.TB, o local.Options) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*timeout)
 	t.Cleanup(cancel)
 	r := &rig{TB: t, ctx: ctx}
-	o.Binary, o.Dir = testkit.Program(t), t.TempDir()
+	o.Binary = testkit.Program(t)
 	o.MasterArgs = append(o.MasterArgs, "--collect-every=500ms")
 	var err error
 	r.Cluster, err = local.Start(ctx, o)
@@ -218,6 +224,14 @@ func (r *rig) readAll(ctx context.Context) error {
 	}
 	if found != r.rows {
 		r.Fatalf("%d rows were acknowledged, and %d are there", r.rows, found)
+	}
+	return nil
+}
+
+// peek leaves a scan after its first row, as a program may that has found what it wanted.
+func (r *rig) peek(ctx context.Context) error {
+	for _, err := range r.client.Table(rigTable).Scan(ctx, api.All()) {
+		return err
 	}
 	return nil
 }

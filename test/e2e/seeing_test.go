@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/terntables/tern/internal/app/local"
 )
 
 func read(t *testing.T, path string) string {
@@ -57,6 +60,44 @@ func TestAlertsAndDocumentsNameTheMetricsThatExist(t *testing.T) {
 	for _, name := range slices.Compact(have) {
 		contains(t, "docs/operating/monitoring.md", manual, "`"+regexp.MustCompile(`_(bucket|sum|count)$`).ReplaceAllString(name, "")+"`")
 	}
+}
+
+func TestBugAnErrorCounterFirstAppearsAtOne(t *testing.T) {
+	r := newRig(t, local.Options{Servers: 1})
+	for node, series := range map[string][]string{
+		"master-1": {`tern_call_errors_total{error="refused",method="create-table"}`},
+		"store-1":  {`tern_call_errors_total{error="failed",method="store.mend"}`},
+		"server-1": {
+			`tern_call_errors_total{error="failed",method="write"}`,
+			`tern_call_errors_total{error="busy",method="read"}`,
+			`tern_call_errors_total{error="elsewhere",method="reduce"}`,
+			`tern_bigtable_call_errors_total{error="NotFound",method="ReadRows"}`,
+			`tern_http_call_errors_total{error="not_found",method="rows"}`,
+			`tern_http_call_errors_total{error="unknown",method="rows"}`,
+		},
+	} {
+		_, metrics := httpGet(r.node(node).HTTP, "/metrics")
+		for _, name := range series {
+			equal(t, node+" has a zero for "+name, strings.Contains(metrics, name+" 0\n"), true)
+		}
+	}
+}
+
+func TestBugAScanThatIsLeftEarlyCountsAsFailed(t *testing.T) {
+	r := newRig(t, local.Options{Servers: 1})
+	r.write(20_000)
+	for range 10 {
+		r.must(r.peek(r.ctx))
+	}
+	var metrics string
+	r.await("the scans have ended", func() error {
+		_, metrics = httpGet(r.node("server-1").HTTP, "/metrics")
+		if !regexp.MustCompile(`tern_call_seconds_count\{method="read"\} \d\d`).MatchString(metrics) {
+			return errors.New("under ten have")
+		}
+		return nil
+	})
+	equal(t, "the failures", regexp.MustCompile(`error="failed",method="read"\} (\d+)`).FindStringSubmatch(metrics)[1], "0")
 }
 
 func TestStatusSaysWhatNeedsAPerson(t *testing.T) {

@@ -1,10 +1,10 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -18,6 +18,7 @@ import (
 
 	api "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 func TestFailingDiskIsLeftOut(t *testing.T) {
@@ -41,10 +42,18 @@ func TestFailingDiskIsLeftOut(t *testing.T) {
 func (r *rig) inject(name, tampering string) {
 	const calls = "fdatasync,fsync,sync_file_range"
 	strace := exec.Command("strace", "-fqq", "-o/dev/null", "-etrace="+calls, "-einject="+calls+":"+tampering, fmt.Sprint("-p", r.node(name).PID))
-	if err := strace.Start(); err != nil {
-		r.Skip(err)
+	if strace.Err != nil {
+		r.Skip(strace.Err)
 	}
-	r.Cleanup(func() { _ = errors.Join(strace.Process.Kill(), strace.Wait()) })
+	tracer := testkit.Start(r, strace)
+	testkit.Eventually(r, timeout, "strace has attached", func() bool {
+		if !tracer.Running() {
+			r.Skipf("strace may not attach to a process: %s", &tracer.Stderr)
+		}
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", r.node(name).PID))
+		r.must(err)
+		return !strings.Contains(string(status), "TracerPid:\t0\n")
+	})
 }
 
 // BenchmarkStall times writes that are sent on a schedule, 20 MB a second, for some

@@ -16,27 +16,29 @@ import (
 	"github.com/terntables/tern/internal/meta/kv"
 )
 
-// restartAfterANightOff stops a cluster, changes its records to say that cluster version 2 last ran
-// twelve hours ago and before a reboot, and starts it again.
-func (c *cluster) restartAfterANightOff() *cluster {
-	t, master := c.t, c.node("master-1")
-	c.up.stops(syscall.SIGTERM)
-	flag := func(name string) string { return master.Argv[slices.Index(master.Argv, name)+1] }
+// backdate changes the records of a stopped master to say that cluster version 2 last ran some time ago, and before a reboot.
+func backdate(t *testing.T, argv []string, ago time.Duration) {
+	flag := func(name string) string { return argv[slices.Index(argv, name)+1] }
 	clients, peer := flag("--etcd-listen"), flag("--peer-listen")
 	member, err := embedded.StartMember(t.Context(), embedded.MemberConfig{
-		Name: master.Name, Dir: filepath.Join(master.Dir, "etcd"),
-		ListenClient: clients, AdvertiseClient: clients, ListenPeer: peer, Peers: map[string]string{master.Name: peer},
+		Name: flag("--name"), Dir: filepath.Join(flag("--dir"), "etcd"),
+		ListenClient: clients, AdvertiseClient: clients, ListenPeer: peer, Peers: map[string]string{flag("--name"): peer},
 	})
 	must(t, err)
 	store, err := etcd.Dial([]string{clients}, nil)
 	must(t, err)
-	then := time.Now().Add(-12 * time.Hour).UnixMicro()
+	then := time.Now().Add(-ago).UnixMicro()
 	record := fmt.Appendf(nil, `{"Proven":%d,"At":{"Boot":"yesterday's"}}`, then)
 	_, err = store.Txn(t.Context(), nil, kv.Op{Key: "/tern/time", Value: record}, kv.Op{Key: "/tern/horizon/steps"}, kv.Op{Key: "/tern/horizon", Value: fmt.Append(nil, then)})
 	must(t, err)
 	store.Close()
 	member.Close()
+}
 
+func (c *cluster) restartAfterANightOff() *cluster {
+	t, master := c.t, c.node("master-1")
+	c.up.stops(syscall.SIGTERM)
+	backdate(t, master.Argv, 12*time.Hour)
 	next := up(t, c.dir)
 	eventually(t, "tern up has said all", func() bool { return strings.Contains(next.up.Stdout.String(), "Ctrl-C") })
 	return next

@@ -18,16 +18,6 @@ tern table create readings r # The main job drops its own, and that ends the tab
 
 as_admin() { curl -sS --cacert tern-data/certs/ca.crt -H "Authorization: Bearer $(cat tern-data/admin.token)" "$@"; }
 
-# Errors have a series only once there has been one. The second read goes where the table was, unless its client knows better by then.
-drops=0
-has_error() {
-  local table=dropped$((++drops))
-  tern table create $table r && as_admin --fail https://127.0.0.1:7201/v1/tables/$table/rows &&
-    tern table drop $table && as_admin https://127.0.0.1:7201/v1/tables/$table/rows | grep not_found &&
-    has_number 'tern_call_errors_total{method="read"}'
-}
-await has_error
-
 # A rate needs counters that rise between two scrapes, so each try makes a write, and a ReadRows of the Bigtable API.
 has_number_with_traffic() {
   rm -f rows && tern put readings truck-7 r:speed=61 &&

@@ -101,6 +101,10 @@ type page func(http.ResponseWriter, *http.Request) error
 type brokenOff struct{ error }
 
 func (a *api) handler(name string, serve page) http.Handler {
+	a.timed.Expect(name, unknownOutcome.code)
+	for _, v := range verdicts {
+		a.timed.Expect(name, v.code)
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header, began := w.Header(), time.Now()
 		header.Set("Cache-Control", "no-store")
@@ -146,8 +150,10 @@ var verdicts = map[errs.Kind]verdict{
 	errs.Denied:          {http.StatusForbidden, "denied"},
 }
 
+var unknownOutcome = verdict{http.StatusBadGateway, "unknown"}
+
 func verdictOf(err error) verdict {
-	return cmp.Or(verdicts[errs.KindOf(err)], verdict{http.StatusBadGateway, "unknown"})
+	return cmp.Or(verdicts[errs.KindOf(err)], unknownOutcome)
 }
 
 // problem is an error as JSON.

@@ -252,6 +252,7 @@ func (w *Watcher) Measure(report metrics.Report) {
 	report("tern_cluster_unserved_tablets", "Tablets that wait for a server, are being recovered, or whose server is dead or silent.", float64(s.Unserved))
 	report("tern_cluster_servers", "Table servers.", float64(len(s.Servers)))
 	report("tern_cluster_repairs", "Files with a copy to be rebuilt or moved.", float64(s.Repairs))
+	report("tern_cluster_blocked_repairs", "Repairs that have no node to go to, or keep failing.", float64(s.BlockedRepairs))
 	report("tern_cluster_needs", "Things that tern status says need a person.", float64(len(s.Needs)))
 	states := map[string]int{"up": 0, "full": 0, "failing": 0, "down": 0, "lost": 0}
 	for _, store := range s.Stores {

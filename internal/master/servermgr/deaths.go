@@ -28,10 +28,10 @@ const (
 
 // deaths explains fences to people. Nothing is decided by it.
 type deaths struct {
-	causes  sync.Map // By incarnation, what to say if it loses its lease now.
-	ordered sync.Map // The same, for those whose leases the master has chosen to end.
-	missing sync.Map // By name, when a server died that had not been told to stop.
-	count   atomic.Int64
+	causes  sync.Map      // By incarnation, what to say if it loses its lease now.
+	ordered sync.Map      // The same, for those whose leases the master has chosen to end.
+	missing sync.Map      // By name, when a server died that had not been told to stop.
+	count   *atomic.Int64 // Of such deaths. It outlasts the term.
 }
 
 // polled follows each poll of a member.
@@ -68,9 +68,6 @@ func (d *deaths) fenced(in registry.Incarnation) string {
 	}
 	return cause.(string)
 }
-
-// Deaths counts the servers fenced in this term that had not been told to stop.
-func (sm *Manager) Deaths() int64 { return sm.deaths.count.Load() }
 
 // Missed tells of the servers that have lately died, and are not back.
 func (sm *Manager) Missed() (notes []string) {

@@ -88,9 +88,9 @@ type Manager struct {
 	lastRestore atomic.Pointer[chan struct{}] // Closed when the latest of them ends.
 }
 
-// Start follows the servers for the rest of the term.
-func Start(term *lead.Term, servers *registry.Mirror[registry.Server], drains *registry.Mirror[string]) *Manager {
-	sm := &Manager{Term: term, drains: drains}
+// Start follows the servers for the rest of the term. It adds to died each that it fences, unless that had been told to stop.
+func Start(term *lead.Term, servers *registry.Mirror[registry.Server], drains *registry.Mirror[string], died *atomic.Int64) *Manager {
+	sm := &Manager{Term: term, drains: drains, deaths: deaths{count: died}}
 	sm.resumeRestoring()
 	sm.Go(func() { sm.followServers(servers) })
 	sm.Go(func() { sm.fenceDeadServers(servers) })

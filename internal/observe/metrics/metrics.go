@@ -26,7 +26,7 @@ func NewDurations(to prometheus.Registerer, name, help string) prometheus.Histog
 	return promauto.With(to).NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: bounds[:]})
 }
 
-// Calls times the calls that a node answers. A method has series once it has been called.
+// Calls times the calls that a node answers. A method has a histogram once it has been called.
 type Calls struct {
 	seconds  *prometheus.HistogramVec
 	errors   *prometheus.CounterVec
@@ -45,6 +45,25 @@ func NewCalls(to prometheus.Registerer, prefix string) *Calls {
 	}
 }
 
+// Expect publishes a zero for each failure that a method may have. Prometheus sees only how a counter rises,
+// so it would miss the errors with which one first appeared.
+func (c *Calls) Expect(method string, failures ...string) {
+	for _, failure := range failures {
+		c.errors.WithLabelValues(method, failure)
+	}
+}
+
+// ExpectNative is Expect for the methods of an rpc.Server.
+func (c *Calls) ExpectNative(methods []string) *Calls {
+	for _, method := range methods {
+		c.Expect(method, busy, elsewhere, refused, failed)
+	}
+	return c
+}
+
+// The failures of native calls.
+const busy, elsewhere, refused, failed = "busy", "elsewhere", "refused", "failed"
+
 // Observe counts a call to one of the node's own methods. Its failure is empty, or one of a few words.
 func (c *Calls) Observe(method string, took time.Duration, failure string) {
 	c.histogram(method).Observe(took.Seconds())
@@ -61,13 +80,13 @@ func (c *Calls) ObserveNative(method string, took time.Duration, err error) {
 	}
 	switch kind := errs.KindOf(err); {
 	case kind == errs.Busy:
-		c.Observe(method, took, "busy")
+		c.Observe(method, took, busy)
 	case kind.Retryable():
-		c.Observe(method, took, "elsewhere")
+		c.Observe(method, took, elsewhere)
 	case kind.Final():
-		c.Observe(method, took, "refused")
+		c.Observe(method, took, refused)
 	default:
-		c.Observe(method, took, "failed")
+		c.Observe(method, took, failed)
 	}
 }
 

@@ -28,6 +28,9 @@ type Status struct {
 	Notes    []string       `json:"notes"`   // What a person should know, if anything.
 	Needs    []string       `json:"needs"`   // Those of the notes that a person should act on.
 
+	// BlockedRepairs are those that have no node to go to, or keep failing. Only the leader has the number: others get notes.
+	BlockedRepairs int `json:"-"`
+
 	Instances Instances `json:"instances"` // The names that are taken besides Instance.
 	// ExpiryLag is the most by which any cells or backups outlive their limits, after outages and moves of the clocks.
 	ExpiryLag time.Duration `json:"expiry_lag_ns"`

@@ -196,6 +196,7 @@ func (rm *Manager) reportRepairs(to *wire.Status, view *files.View) {
 			}
 		}
 	}
+	to.BlockedRepairs = homeless + stuck
 	if to.Repairs = owed + homeless; owed > 0 {
 		to.Tell(fmt.Sprintf("copies are being rebuilt or moved: %d to go", owed))
 	}

@@ -315,7 +315,7 @@ func (s *store) keepRecord(lease *registry.Lease, record *registry.Store, record
 }
 
 func (s *store) server() *rpc.Server {
-	server := &rpc.Server{Observe: metrics.NewCalls(s.Metrics, "tern_call").ObserveNative, CheckCaller: s.Registry.CheckCaller}
+	server := &rpc.Server{CheckCaller: s.Registry.CheckCaller}
 	metrics.AtScrape(s.Metrics, s.report)
 	stream(s, server, storerpc.Append, unlessBehind(s, s.append))
 	stream(s, server, storerpc.Ping, unlessBehind(s, s.ping))
@@ -345,6 +345,7 @@ func (s *store) server() *rpc.Server {
 		s.HandleMore(server)
 	}
 	s.arrivals.handleReadClock(server, clock.OrProcess(s.Clock))
+	server.Observe = metrics.NewCalls(s.Metrics, "tern_call").ExpectNative(server.Registered()).ObserveNative
 	return server
 }
 

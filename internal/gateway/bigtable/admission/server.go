@@ -129,6 +129,9 @@ func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls) *S
 func (s *Server) RegisterService(service *grpc.ServiceDesc, handlers any) {
 	info := grpc.ServiceInfo{Metadata: service.Metadata}
 	add := func(d grpc.StreamDesc) {
+		for code := codes.Canceled; code <= codes.Unauthenticated; code++ {
+			s.timed.Expect(d.StreamName, code.String())
+		}
 		s.methods["/"+service.ServiceName+"/"+d.StreamName] = &method{name: d.StreamName, handle: d.Handler, handlers: handlers}
 		info.Methods = append(info.Methods, grpc.MethodInfo{Name: d.StreamName, IsClientStream: d.ClientStreams, IsServerStream: d.ServerStreams})
 	}
