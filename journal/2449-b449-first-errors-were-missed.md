@@ -18,4 +18,4 @@ Each method publishes a zero for each of its errors as it is registered: native 
 
 ## Cost
 
-SERIES. Histograms still appear with the first call of their method, since each has 21 series. Those of `write` and `read`, which the alerts use, appear when the leader first looks at the server.
+An idle table server has 1159 series, of which 880 are these zeros. Histograms still appear with the first call of their method, since each has 21 series. Those of `write` and `read`, which the alerts use, appear when the leader first looks at the server.
