@@ -12,6 +12,8 @@ The leader's rounds knew only of servers and storage nodes.
 
 A server reports whether its last read and its last write of the bucket failed. The leader then has up to four others try, and the server once more. One that fails where most succeed is fenced after five rounds, and shunned, as one that misses a volume is. Wrong or expired keys fare the same. If the bucket fails for all, nobody is fenced.
 
+An independent test of the first fix found that a probe of one byte passed a link that loses large packets, and that servers with the same fault were asked as witnesses. The probe now has 9,500 bytes, its failure is remembered, and such servers are not asked. Only that test's scripts show these two.
+
 ## Test
 
 `accidents.TestBugAServerThatMissesTheBucketKeepsItsTablets`.

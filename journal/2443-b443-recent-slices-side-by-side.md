@@ -12,6 +12,8 @@ The policy of time windows took the number of recent slices for the depth, even 
 
 It counts the most that share a key, as the rest of the policy does. More than seven are still merged.
 
+An independent test of that joined eight tablets of 59 windows each, whose number alone stopped writes. So a join of over 280 slices waits for compaction.
+
 ## Test
 
 `compaction.TestBugJoinedTabletsStopWrites`.

@@ -861,3 +861,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2454](2454-b454-early-ends-counted-as-failures.md) B454: scans that were ended early counted as failed
 - [2455](2455-b455-counts-before-the-first-scrape.md) B455: alerts missed what was counted before the first scrape
 - [2456](2456-b456-stuck-repairs-under-load.md) B456: `TernRepairsStuck` did not fire under load
+- [2458](2458-b458-merges-of-large-cells-take-turns.md) B458: a long merge with one huge cell stops other merges of large cells

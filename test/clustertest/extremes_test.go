@@ -213,6 +213,8 @@ func TestNoExtremeRequestEndsANode(t *testing.T) {
 					return r.sendRawUnder(ctx, nodes[node], method, bytes.ReplaceAll(request, []byte(disk.Disk), []byte(store.Disk)))
 				})
 				if node == server && !strings.Contains(method, ".") { // Any client may call it.
+					fresh := r.extremeRequests(testkit.Rand(t), method, samples[method])
+					parallel.Map(64, fresh, func(request []byte) error { return r.sendRaw(nodes[node], method, request) })
 					r.mustStillServe()
 				}
 			}

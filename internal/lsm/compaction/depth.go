@@ -109,3 +109,10 @@ func depth(ranges []keys.Range) (deepest int) {
 	}
 	return deepest
 }
+
+// MayJoin reports whether neighbours have few enough slices together that their number adds no depth. Two at rest always do.
+func MayJoin(left, right tablet.Contents) bool {
+	left, _ = localPart(left)
+	right, _ = localPart(right)
+	return len(left.Slices)+len(right.Slices) <= 2*maxWindowedSlices
+}

@@ -94,7 +94,9 @@ func (c *cursor) Next() (span block.Span, err error) {
 		if span, c.err = c.m.next(); c.dead != nil {
 			*c.dead = c.m.dead
 		}
-		c.m.patience.Yielded()
+		if c.err == nil {
+			c.m.patience.Yielded()
+		}
 	}
 	return span, c.err
 }
@@ -167,7 +169,7 @@ func (m *merger) next() (block.Span, error) {
 		if err := m.refill(); err != nil {
 			return block.Span{}, err
 		}
-		if row := m.nextRow(); m.out.Len() == 0 && m.patience.Over(row) {
+		if row := m.nextRow(); m.out.Len() == 0 && (m.reachesMark(row) || m.patience.Over(row)) {
 			m.out.Add(&cell.Cell{Row: row, Kind: cell.DeleteRow})
 			return block.Span{Block: &m.out, To: 1, Mark: true}, nil
 		}
@@ -199,6 +201,16 @@ func (m *merger) next() (block.Span, error) {
 
 func (m *merger) nextRow() []byte { return m.ready[len(m.ready)-1].row }
 
+// reachesMark reports, once, that the oldest layer's mark is for the next row.
+func (m *merger) reachesMark(row []byte) bool {
+	oldest := &m.sources[0]
+	if !oldest.span.Mark || oldest.span.From == oldest.span.To || !bytes.Equal(oldest.row, row) {
+		return false
+	}
+	oldest.span.Mark = false
+	return true
+}
+
 // siftDoubtful returns the end of some cells of the next source that are known to be live.
 // If there are none, it puts some through the garbage filter, and returns 0.
 func (m *merger) siftDoubtful() (clean int, _ error) {
@@ -227,7 +239,7 @@ func (m *merger) refill() error {
 	if err := m.ctx.Err(); err != nil && len(m.dry) > 0 {
 		return err
 	}
-	fetched, passedMark := len(m.dry) > 0, slices.ContainsFunc(m.dry, func(s *source) bool { return s.span.Mark })
+	fetched := len(m.dry) > 0
 	advance(m.dry)
 	for _, s := range m.dry {
 		if s.err == io.EOF { // A wrapped EOF is a failure, not the end.
@@ -245,8 +257,6 @@ func (m *merger) refill() error {
 	switch m.dry = m.dry[:0]; {
 	case len(m.ready) == 0:
 		return io.EOF
-	case passedMark:
-		m.patience.End(m.nextRow())
 	case fetched:
 		m.patience.Fetched(m.nextRow())
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
@@ -106,4 +107,17 @@ func TestBugAMergeOfAHugeCellStopsAllOthers(t *testing.T) {
 			t.Errorf("a second merge of huge cells got %v", err)
 		}
 	})
+}
+
+func TestBugAMergeKeepsItsRoomAfterItsHugeCell(t *testing.T) {
+	r := newRig(t, 1<<20)
+	first, release := r.env.mergeAccount(t.Context())
+	defer release()
+	r.check(first.Add(1 << 30))
+	first.Drop(1 << 30)
+	second, release := r.env.mergeAccount(WithoutWaitingForRoom(t.Context()))
+	defer release()
+	if err := second.Add(150 << 20); errors.Is(err, ErrNoMergeRoom) {
+		testkit.KnownBug(t, 458)("a merge of large cells got: %v", err)
+	}
 }

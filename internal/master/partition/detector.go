@@ -261,7 +261,9 @@ func askWitness(ctx context.Context, servers *servermgr.Manager, m *servermgr.Me
 // lacksAlone says what a member has reported out of its reach, if most of some other servers reach that.
 func lacksAlone(ctx context.Context, servers *servermgr.Manager, m *servermgr.Member) string {
 	report := m.Report()
-	others := someOf(slices.DeleteFunc(servers.Willing(), func(other *servermgr.Member) bool { return other == m }))
+	others := someOf(slices.DeleteFunc(servers.Willing(), func(other *servermgr.Member) bool {
+		return other == m || report.MissedBucket != control.BucketFaults{} && other.Report().MissedBucket != control.BucketFaults{}
+	}))
 	most := func(reaches func(*servermgr.Member) bool) bool {
 		return 2*len(slices.DeleteFunc(parallel.Map(witnesses, others, reaches), func(ok bool) bool { return !ok })) > len(others)
 	}
@@ -273,10 +275,14 @@ func lacksAlone(ctx context.Context, servers *servermgr.Manager, m *servermgr.Me
 		faults, err := control.TryBucket.Call(ctx, servers.Pool, other.Addr, &rpc.None{})
 		return err == nil && (report.MissedBucket.Reads && !faults.Reads || report.MissedBucket.Writes && !faults.Writes)
 	}
+	missesTheBucketAlone := func() bool {
+		othersDo := most(reachesTheBucket)
+		return !reachesTheBucket(m) && othersDo // It tries last, since its report may be from an outage that has ended.
+	}
 	switch {
 	case len(report.MissedStores) > 0 && most(reachesAStore):
 		return "it cannot reach storage nodes that it needs, and others can"
-	case report.MissedBucket != control.BucketFaults{} && most(reachesTheBucket) && !reachesTheBucket(m): // Its report may be from an outage that has ended.
+	case report.MissedBucket != control.BucketFaults{} && missesTheBucketAlone():
 		return "it cannot reach the bucket, or has the wrong keys for it, and others can use it"
 	}
 	return ""

@@ -37,14 +37,7 @@ func (p *Patience) Fetched(row []byte) {
 	}
 	if p.fetches++; p.fetches == 2 { // So a scan of live cells never reads the clock.
 		p.since = time.Now()
-	} else if p.fetches > 2 && time.Since(p.since) >= p.Limit {
-		p.End(row)
-	}
-}
-
-// End makes the limit pass, with the cursor at a row.
-func (p *Patience) End(row []byte) {
-	if p != nil && p.overAt == nil {
+	} else if p.fetches > 2 && p.overAt == nil && time.Since(p.since) >= p.Limit {
 		p.overAt = append([]byte{}, row...)
 	}
 }

@@ -40,6 +40,7 @@ type gate struct {
 	failure   atomic.Pointer[failure] // Nil while the gate is open.
 	successes atomic.Int64
 	probing   atomic.Bool
+	unfit     atomic.Bool // The last result of fails, or a large request has stood still since. Tiny ones may pass all the same.
 }
 
 type failure struct {
@@ -60,6 +61,15 @@ func (g *gate) refusal() error {
 	}
 	return latest.err
 }
+
+// fails makes a request, even if the gate is shut.
+func (g *gate) fails(ctx context.Context, request func(context.Context) error) bool {
+	failed := !answered(g.send(ctx, small, request))
+	g.unfit.Store(failed)
+	return failed
+}
+
+func (g *gate) failing() bool { return g.failure.Load() != nil || g.unfit.Load() }
 
 // size says how long a request may stand still.
 type size bool
@@ -89,6 +99,9 @@ func (g *gate) awaitStall(ctx context.Context, s size, p *progress) {
 	for pause := time.Duration(0); backoff.Sleep(ctx, pause) == nil && p.silence() < timeout; pause = min(timeout-p.silence(), secondOpinionAfter) {
 		if s == small || p.silence() < secondOpinionAfter/2 {
 			continue
+		}
+		if p.silence() > 2*requestTimeout {
+			g.unfit.Store(true)
 		}
 		asked := time.Now()
 		if !answered(g.send(context.Background(), small, g.probe)) && p.silence() > time.Since(asked) {

@@ -151,16 +151,17 @@ func (b *Bucket) tryListing(ctx context.Context, prefix string, names []string) 
 // Refusal returns why writes are being refused without being sent, or nil.
 func (b *Bucket) Refusal() error { return b.explain("writing to", "", b.writes.refusal()) }
 
-// Failing reports whether the last read, and the last write, have failed.
-func (b *Bucket) Failing() (reads, writes bool) {
-	return b.reads.failure.Load() != nil, b.writes.failure.Load() != nil
-}
+// Failing reports whether reads, and writes, have failed last time or in the last Probe.
+func (b *Bucket) Failing() (reads, writes bool) { return b.reads.failing(), b.writes.failing() }
 
-// Probe makes a small read and a small write, side by side, and reports which have failed.
+// Probe reads and writes more than a jumbo frame, side by side, and reports which have failed.
 func (b *Bucket) Probe(ctx context.Context) (reads, writes bool) {
+	lines := bytes.Repeat([]byte{'\n'}, 9500)
 	var reading sync.WaitGroup
-	reading.Go(func() { reads = !answered(b.reads.send(ctx, small, b.reads.probe)) })
-	writes = !answered(b.writes.send(ctx, small, b.writes.probe))
+	reading.Go(func() {
+		reads = b.reads.fails(ctx, func(ctx context.Context) error { _, err := b.get(ctx, probeName, 0, len(lines)); return err })
+	})
+	writes = b.writes.fails(ctx, func(ctx context.Context) error { return b.put(ctx, probeName, lines) })
 	reading.Wait()
 	return reads, writes
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/keys"
@@ -114,6 +115,9 @@ func (tg *Group) Merge(left, right wire.Location) (bool, error) {
 	defer unlock(batch)
 	if len(batch) < 2 {
 		return false, nil
+	}
+	if !compaction.MayJoin(batch[0].Data.Contents(), batch[1].Data.Contents()) {
+		return false, errs.New(errs.Busy, "the tablets have too many files to be merged until they have been compacted")
 	}
 	var merged bool
 	err := tg.whilePaused(batch, pausing{flushFirst: true, commit: func(revisions []maintenance.Revision, _ *attempt) (err error) {
