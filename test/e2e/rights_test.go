@@ -65,7 +65,7 @@ var allowed = map[string]string{
 	"unflushed": users, "last-drop": users, "reserve-timestamps": writers, "cluster-time": bearers,
 	"read": readers, "reduce": readers, "write": writers, "put-if-absent": writers, "check-and-mutate": updaters, "modify": updaters,
 	"create-table": owners, "alter-table": owners, "drop-table": owners, "drop-rows": owners, "drop-ticket": owners,
-	"call-off-drops": owners,
+	"call-off-drops": owners, "can-protect": owners,
 	"flush":          owners, "compact": owners, "split": owners, "move": owners, "merge": owners,
 
 	"Check": bearers, "List": bearers, "Watch": bearers, "ServerReflectionInfo": bearers, "PingAndWarm": bearers, "ListTables": bearers,

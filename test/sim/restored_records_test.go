@@ -213,20 +213,30 @@ func TestBugNoLogIsRecoveredByRestoredRecordsAmongManyNodes(t *testing.T) {
 }
 
 func recoverByRestoredRecords(t *testing.T, stores int) {
+	t.Run("the owner restarts", func(t *testing.T) { restartOnRestoredRecords(t, stores, func(st *stage) { st.owner.kill()() }) })
+	t.Run("all servers restart", func(t *testing.T) { restartOnRestoredRecords(t, stores, restartServers) })
+}
+
+func restartOnRestoredRecords(t *testing.T, stores int, restart func(*stage)) {
 	s := oldRecordsSetting()
 	s.Stores = stores
 	onStage(t, s, func(st *stage) {
 		st.put("a", "earlier")
 		heal := st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd})
-		defer heal()
 		old := st.CopyEtcd()
 		oldRecordsWrite(st)
 		oldRecordsBump(st, old)()
 		st.RestartEtcd(old, func(kv.Store) {})
-		st.owner.kill()()
-		if got, err := get(st.within(10*time.Second), st.admin, "a"); err == nil && got != "acknowledged" {
-			t.Errorf("the acknowledged note is %q", got)
+		requireNoteOrWait := func() {
+			got, err := get(st.within(10*time.Second), st.admin, "a")
+			if !errors.Is(err, context.DeadlineExceeded) && (err != nil || got != "acknowledged") {
+				t.Errorf("the acknowledged note is %q, and the read says: %v", got, err)
+			}
 		}
+		restart(st)
+		requireNoteOrWait()
+		heal()
+		requireNoteOrWait()
 	})
 }
 
