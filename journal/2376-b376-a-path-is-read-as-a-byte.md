@@ -16,8 +16,15 @@ A mark in the header would break other readers. To ask for a flag at every escap
 
 ## Test
 
-`transfer.TestBugAPathIsNotImportedAsAByte` and `transfer.TestBugAnExportSpellsNoBytesAsAPath`. Two tests that asserted the guess now assert the flags.
+`transfer.TestBugAPathIsNotImportedAsAByte`, and `transfer.TestAFlagSettlesWhetherAFieldIsAPathOrBytes` in place of a test that asserted the guess.
 
 ## Cost
 
 Earlier exports, dumps and `scan --json` of binary data can need `--escaped`, which their bad lines name. A doubtful field is four times as long in an export, and cannot be read by eye.
+
+## Open again
+
+That cost was worse than the bug, so the export's part was undone: see [B488](2488-b488-exports-escaped-letters.md). Other layouts still refuse these paths.
+While an export is spelt as 0.1.0's and needs no flag, no rule can help: `k,f,a,1,bin\x86` is the whole export of one table, and a path to another writer.
+Not tried: refusing such a field unless another in the file is plainly binary. It needs a pass ahead of the writes, which a pipe does not allow, and would still refuse small exports.
+`transfer.TestBugAPathInAnExportsLayoutIsImportedAsAByte` is expected to fail.

@@ -18,4 +18,4 @@ The reader of Parquet tells the mapping which fields are binary.
 
 ## Cost
 
-Writers that do not mark their strings, as old Impala does not, keep their padding.
+Writers that do not mark their strings, as old Impala does not, keep their padding. Their keys thus differ from those of 0.1.0, so the changelog has the step to take.

@@ -862,3 +862,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2455](2455-b455-counts-before-the-first-scrape.md) B455: alerts missed what was counted before the first scrape
 - [2456](2456-b456-stuck-repairs-under-load.md) B456: `TernRepairsStuck` did not fire under load
 - [2458](2458-b458-merges-of-large-cells-take-turns.md) B458: a long merge with one huge cell stops other merges of large cells
+- [2488](2488-b488-exports-escaped-letters.md) B488: exports escaped letters and digits
+- [2489](2489-b489-paths-of-several-escapes.md) B489: paths of several escapes became bytes
+- [2490](2490-b490-an-export-resumed-twice.md) B490: an export of 0.1.0 could be resumed only once
+- [2491](2491-b491-totals-with-units.md) B491: totals with units or a later label became rows

@@ -16,23 +16,23 @@ const cellHeader = "key,family,qualifier,timestamp,value"
 
 // cellLines is a way to write a line for each cell.
 type cellLines struct {
-	separator  byte
-	spelling   spelling
-	aggregates aggregates
+	separator   byte
+	appendField func(out, raw []byte) []byte
+	aggregates  aggregates
 }
 
 func (l cellLines) appendRow(out []byte, row tern.Row) []byte {
 	from := len(out)
-	out = append(l.spelling.append(out, row.Key), l.separator)
+	out = append(l.appendField(out, row.Key), l.separator)
 	key := out[from:]
 	for i, c := range row.Cells {
 		if i > 0 {
 			out = append(out, key...)
 		}
-		out = append(l.spelling.append(out, []byte(c.Family)), l.separator)
-		out = append(l.spelling.append(out, c.Qualifier), l.separator)
+		out = append(l.appendField(out, []byte(c.Family)), l.separator)
+		out = append(l.appendField(out, c.Qualifier), l.separator)
 		out = rowtext.AppendTimestamp(out, int64(c.Timestamp))
-		out = append(l.aggregates.appendValue(append(out, l.separator), &c, l.spelling), '\n')
+		out = append(l.aggregates.appendValue(append(out, l.separator), &c, `\x`, l.appendField), '\n')
 	}
 	return out
 }
@@ -40,12 +40,15 @@ func (l cellLines) appendRow(out []byte, row tern.Row) []byte {
 // aggregates is the names of the families that hold numbers of 8 bytes.
 type aggregates []string
 
-// appendValue escapes every byte of an aggregate that spells a number in decimal.
-func (a aggregates) appendValue(out []byte, c *tern.Cell, s spelling) []byte {
-	if slices.Contains(a, c.Family) && spellsNumber(c.Value) {
-		return s.appendEveryByte(out, c.Value)
+// appendValue is appendText, unless the bytes of an aggregate spell a number in decimal. It then escapes them all, with mark.
+func (a aggregates) appendValue(out []byte, c *tern.Cell, mark string, appendText func(out, raw []byte) []byte) []byte {
+	if !slices.Contains(a, c.Family) || !spellsNumber(c.Value) {
+		return appendText(out, c.Value)
 	}
-	return s.append(out, c.Value)
+	for _, b := range c.Value {
+		out = fmt.Appendf(out, "%s%02x", mark, b)
+	}
+	return out
 }
 
 func spellsNumber(text []byte) bool {

@@ -2,12 +2,10 @@ package transfer
 
 import (
 	"bytes"
-	"encoding/hex"
 	"fmt"
 	"regexp"
 
 	"github.com/terntables/tern/internal/model/keys"
-	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // Escapes says what \xNN stands for in an import's text.
@@ -25,8 +23,13 @@ const (
 var (
 	// surelyBinary finds escapes that no word resembles.
 	surelyBinary = regexp.MustCompile(`\\x(0[[:xdigit:]]|5[cC]|ff|FF|[[:xdigit:]]{2}\\x)`)
-	// pathEnd matches if the only escapes may be a path's last names, as in C:\x0a, logs\x01.txt or sdk\x86\x64.
-	pathEnd = regexp.MustCompile(`^(([^\\]*[\s"'=])?([[:alpha:]]:|\.\.?|%\w+%)\\x[[:xdigit:]]{2}[^\\]*|[^\\]*\w(\\x(0[1-8]|[1-9]\d))+(\.\w+)?)$`)
+	// afterRoot and afterName match if the first escape follows what may be a folder, as in C:\x01 and logs\x01.
+	afterRoot = regexp.MustCompile(`^([^\\]*[\s"'=])?([[:alpha:]]:|\.\.?|%\w+%)\\`)
+	afterName = regexp.MustCompile(`^[^\\]*[\pL\w)}]\\`)
+	// numbered matches if every escape may begin a name such as x86_64. That of a tab does not count as one.
+	numbered = regexp.MustCompile(`^[^\\]*(\\x(0[1-8]|[1-9]\d)[^\\]*)+$`)
+	// noName finds the escapes of a zero and of a backslash.
+	noName = regexp.MustCompile(`\\x(00|5[cC])`)
 	// hexLiteral is how PostgreSQL writes bytes. Only its first would be taken for an escape.
 	hexLiteral = regexp.MustCompile(`^\\x([[:xdigit:]]{2}){2,}$`)
 )
@@ -42,11 +45,11 @@ func (e *entries) unescape(text []byte) ([]byte, error) {
 	return keys.AppendUnescaped(text[:0], text)
 }
 
-// mayBePlain is for text with \x in it. An export escapes every backslash, and a letter or digit only with all other bytes.
+// mayBePlain is for text with \x in it. An export escapes every backslash, and no letter or digit.
 func mayBePlain(text []byte, asExported bool) bool {
-	before, escapes, _ := bytes.Cut(text, []byte(`\`))
-	asExported = asExported && len(before) == 0 // Otherwise that may name a folder.
-	for rest := range bytes.SplitSeq(escapes, []byte(`\`)) {
+	escapes := bytes.Split(text, []byte(`\`))[1:]
+	var escapesLetter, textFollows bool
+	for _, rest := range escapes {
 		if len(rest) < 3 || rest[0] != 'x' {
 			return true
 		}
@@ -55,50 +58,20 @@ func mayBePlain(text []byte, asExported bool) bool {
 			return true
 		}
 		b := high<<4 | low
-		asExported = asExported && (b < '0' || b > '9') && (b|' ' < 'a' || b|' ' > 'z')
+		escapesLetter = escapesLetter || b >= '0' && b <= '9' || b|' ' >= 'a' && b|' ' <= 'z'
+		textFollows = textFollows || len(rest) > 3
 	}
-	return hexLiteral.Match(text) || !asExported && (!surelyBinary.Match(text) || pathEnd.Match(text))
-}
-
-// spelling is how an export writes bytes in one format.
-type spelling struct {
-	mark       string // That begins an escape.
-	appendText func(out, raw []byte) []byte
-	unquote    func(written []byte) []byte // Leaves the escapes.
-}
-
-var (
-	csvSpelling = spelling{`\x`, rowtext.AppendField, func(written []byte) []byte {
-		if written[0] != '"' {
-			return written
-		}
-		return bytes.ReplaceAll(written[1:len(written)-1], []byte(`""`), []byte(`"`))
-	}}
-	jsonSpelling = spelling{`\\x`, appendString, func(written []byte) []byte {
-		return bytes.ReplaceAll(bytes.ReplaceAll(written, []byte(`\"`), []byte(`"`)), []byte(`\\`), []byte(`\`))
-	}}
-	parquetSpelling = spelling{
-		`\x`, func(out, raw []byte) []byte { return keys.AppendEscaped(out, raw, `\x`) }, func(written []byte) []byte { return written },
+	switch {
+	case asExported && !escapesLetter:
+		return false
+	case !surelyBinary.Match(text) || hexLiteral.Match(text):
+		return true
+	case len(escapes) > 1 && noName.Match(text):
+		return false
+	case afterName.Match(text):
+		return escapesLetter || numbered.Match(text)
 	}
-)
-
-// append is appendText, unless an import could take the result for plain text.
-func (s spelling) append(out, raw []byte) []byte {
-	from := len(out)
-	if out = s.appendText(out, raw); len(out) == from+len(raw) || !bytes.Contains(out[from:], []byte(s.mark)) {
-		return out
-	}
-	if mayBePlain(s.unquote(out[from:]), true) {
-		return s.appendEveryByte(out[:from], raw)
-	}
-	return out
-}
-
-func (s spelling) appendEveryByte(out, raw []byte) []byte {
-	for i := range raw {
-		out = hex.AppendEncode(append(out, s.mark...), raw[i:i+1])
-	}
-	return out
+	return afterRoot.Match(text) || escapesLetter && textFollows
 }
 
 // hexDigit returns -1 for any other character.

@@ -19,6 +19,7 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/atomicfile"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // Export writes the rows of a table as text.
@@ -128,7 +129,7 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if err := ex.checkPartial(file, earlier); err != nil {
+	if err := ex.checkPartial(file, &earlier); err != nil {
 		return err
 	}
 	if err := errors.Join(file.Truncate(earlier.Bytes), ex.save(earlier)); err != nil {
@@ -146,8 +147,8 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 	return atomicfile.Rename(file.Name(), path)
 }
 
-// checkPartial refuses a file that does not begin with what an earlier run wrote. The progress of 0.1.0 has no checksum.
-func (ex *Export) checkPartial(file *os.File, earlier checkpoint) error {
+// checkPartial refuses a file that does not begin with what an earlier run wrote. The progress of 0.1.0 has no checksum, and gets it here.
+func (ex *Export) checkPartial(file *os.File, earlier *checkpoint) error {
 	var sum checksum
 	n, err := io.Copy(&sum, io.NewSectionReader(file, 0, earlier.Bytes))
 	switch {
@@ -158,6 +159,7 @@ func (ex *Export) checkPartial(file *os.File, earlier checkpoint) error {
 	case earlier.CRC != 0 && earlier.CRC != uint32(sum):
 		return fmt.Errorf("%s is not what the earlier run wrote, as after another export to that name: delete %s to start afresh", file.Name(), ex.ProgressFile)
 	}
+	earlier.CRC = uint32(sum)
 	return nil
 }
 
@@ -244,9 +246,9 @@ func (ex *Export) chooseLines(ctx context.Context) error {
 	case JSONLines:
 		ex.appendRow = numeric.appendJSON
 	case CSV:
-		ex.appendRow = cellLines{',', csvSpelling, numeric}.appendRow
+		ex.appendRow = cellLines{',', rowtext.AppendField, numeric}.appendRow
 	case Parquet:
-		ex.appendRow = cellLines{'\t', parquetSpelling, numeric}.appendRow
+		ex.appendRow = cellLines{'\t', func(out, raw []byte) []byte { return keys.AppendEscaped(out, raw, `\x`) }, numeric}.appendRow
 	}
 	return err
 }

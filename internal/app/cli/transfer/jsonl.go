@@ -25,16 +25,16 @@ const (
 func (a aggregates) appendJSON(out []byte, row tern.Row) []byte {
 	for cells := row.Cells; len(cells) > 0; {
 		full, rest := len(out)+fullLineBytes, max(0, len(cells)-fullLineCells)
-		out = append(jsonSpelling.append(append(out, `{"key":"`...), row.Key), `","cells":[`...)
+		out = append(appendString(append(out, `{"key":"`...), row.Key), `","cells":[`...)
 		for ; len(cells) > rest && len(out) < full; cells = cells[1:] {
 			c := &cells[0]
 			out = append(append(out, `{"family":"`...), c.Family...)
-			out = jsonSpelling.append(append(out, `","qualifier":"`...), c.Qualifier)
+			out = appendString(append(out, `","qualifier":"`...), c.Qualifier)
 			out = strconv.AppendInt(append(out, `","timestamp":`...), int64(c.Timestamp), 10)
 			if rowtext.NeedsUnit(int64(c.Timestamp)) {
 				out = append(out, `,"unit":"us"`...)
 			}
-			out = append(a.appendValue(append(out, `,"value":"`...), c, jsonSpelling), `"},`...)
+			out = append(a.appendValue(append(out, `,"value":"`...), c, `\\x`, appendString), `"},`...)
 		}
 		out = append(out[:len(out)-1], "]}\n"...)
 	}

@@ -3,6 +3,8 @@ package transfer
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,10 +14,11 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
-// B376. Each layout is that of an export.
+// B376 and B489.
 func TestBugAPathIsNotImportedAsAByte(t *testing.T) {
 	var cases []meaning
-	for _, path := range []string{`bin\x86`, `lib\x86_64`, `out\xdata`, `logs\x01`, `run7\x01.log`, `sdk\x86\x64`, `C:\x86`, `$(Out)\x86`, `\xdeadbeef`} {
+	unlikeAnExport := []string{`bin\x64`, `sdk\x86\x64`, `build\x64\x86_64`, `sdk\x86\x64.tar.gz`, `C:\x64\x64dbg.exe`, `\x64\x86_64`, `café\x64\x86`, `out\x64\xdata`}
+	for _, path := range unlikeAnExport {
 		object := fmt.Sprintf(`{"key":"k","cells":[{"family":"f","qualifier":"a","timestamp":1,"value":%q}]}`, path)
 		var file strings.Builder
 		testkit.Check(t, writeParquet(&file, strings.NewReader("k\tf\ta\t1\t"+path+"\n")))
@@ -25,21 +28,77 @@ func TestBugAPathIsNotImportedAsAByte(t *testing.T) {
 			meaning{text: object, format: JSONLines, cause: "--literal"},
 			meaning{text: file.String(), format: Parquet, cause: "--literal"})
 	}
+	for _, path := range append(unlikeAnExport, `bin\x86`, `lib\x86_64`, `out\xdata`, `logs\x01`, `run7\x01.log`, `C:\x86`, `$(Out)\x86`, `\xdeadbeef`,
+		`sdk\x86\x86_64`, `C:\x86\xdata`, `$(Out)\x86\x86`, `logs\x01.tar.gz`, `logs\x01_a\x02_b`) {
+		cases = append(cases,
+			meaning{text: "key,f:a\nk," + path + "\n", cause: "--literal"},
+			meaning{text: cellHeader + "\nk,f,a,2027-01-08T09:00:00Z," + path + "\n", cause: "--literal"})
+	}
 	newRig(t).checkMeanings(cases...)
 }
 
-// B376.
-func TestBugAnExportSpellsNoBytesAsAPath(t *testing.T) {
+// The path must be kept, or its line refused.
+func TestBugAPathInAnExportsLayoutIsImportedAsAByte(t *testing.T) {
+	got, bad := newRig(t).outcome(&Import{}, "t", CSV, cellHeader+"\n"+`k,f,a,1,bin\x86`+"\n")
+	if got != `k f:a@1=bin\x86` && !strings.Contains(bad, "--literal") {
+		testkit.KnownBug(t, 376)("the import stored %q, and set aside %q", got, bad)
+	}
+}
+
+func TestBytesAsScriptsWriteThemNeedNoFlag(t *testing.T) {
+	for _, field := range []string{`truck-7#\x6b\x40\x17\x80`, `truck7\x00\x00\x00\x41`, `\x31\x32\x33`, `caf\xc3\xa9`, `one\x0atwo`, `a\x09b`, `C:\x5cx64\x5cx86`} {
+		if mayBePlain([]byte(field), false) {
+			t.Errorf("%s is doubted", field)
+		}
+	}
+}
+
+// B488. Each spelling is that of 0.1.0.
+func TestBugAnExportEscapesNoLetterOrDigitAndNeedsNoFlag(t *testing.T) {
 	r := newRig(t)
 	from := r.job("from", CSV)
-	for _, raw := range []string{"bin\x86", "logs\x01", "\x86", "\xdeadbeef", "=12", "a;=b", "d:\n", "red\x1b[0m", "a\u200bb"} {
+	spellings := map[string]string{
+		"bin\x86": `bin\x86`, "logs\x01": `logs\x01`, "\x86": `\x86`, "\xdeadbeef": `\xdeadbeef`, "d:\n": `d:\x0a`, "red\x1b[0m": `red\x1b[0m`,
+		"truck-7#k@\x17A": `truck-7#k@\x17A`, `C:\x64`: `C:\x5cx64`,
+	}
+	for _, raw := range slices.AppendSeq([]string{"=12", "+4930", "a;=b", "52.5;-13.4", "a\u200bb"}, maps.Keys(spellings)) {
 		testkit.Check(t, r.client.Table("from").Apply(t.Context(), []byte(raw), tern.Put("f", []byte(raw), 1, []byte(raw))))
 	}
 	for _, from.Format = range []Format{CSV, JSONLines, Parquet} {
+		file := r.exportText(from, 1)
+		text := strings.ReplaceAll(file, `\\`, `\`)
+		if from.Format == Parquet {
+			cells, err := parquet.Read[parquetCell](strings.NewReader(file), int64(len(file)))
+			testkit.Check(t, err)
+			text = fmt.Sprint(cells)
+		}
+		for _, spelt := range spellings {
+			if strings.Count(text, spelt) < 3 {
+				t.Errorf("%s lacks %s as a key, a qualifier or a value", from.Format, spelt)
+			}
+		}
 		im := &Import{Job: r.job(string(from.Format), from.Format), Timestamp: tern.ServerTime, OnBad: func(_, _ int64, why error) { t.Error(why) }}
-		testkit.Check(t, r.importFile(im, "in", []byte(r.exportText(from, 1))))
+		testkit.Check(t, r.importFile(im, "in", []byte(file)))
 		testkit.Equal(t, "the copy", fmt.Sprint(r.cells(im.Table)), fmt.Sprint(r.cells("from")))
 	}
+}
+
+// B491.
+func TestBugTotalsAreKnownByALabelInTheKeyAndByAmountsWithUnits(t *testing.T) {
+	const depots = "depot,id,km\nnorth,ann,1\nnorth,Total,1\n"
+	cases := []meaning{
+		{text: depots, key: "{id}", values: "north|1", cause: "totals"},
+		{text: depots, key: "{depot}#{id}", values: "1", cause: "totals"},
+		{text: "f:km,key\n1,ann\n1,Sum\n", values: "1", cause: "totals"},
+		{text: depots, key: "{depot}#{id}", allData: true, values: "1|1"},
+		{text: "id,kind,km\nann,total,1\n", key: "{id}", values: "total|1"},
+		{text: "id,kind,km\nann,max,2\nann,mean,1\n", key: "{id}#{kind}", values: "2|1"},
+		{text: "id,a,b,c\nTotal,Route 66,12 Main Street,A7\n", key: "{id}", values: "Route 66|12 Main Street|A7"},
+	}
+	for _, sum := range []string{"$3", "100%", "3 km", "-€3.50", "3\u00a0€", "EUR 3", "(3.50)", `"$1,234,567.00"`, "37:30"} {
+		cases = append(cases, meaning{text: "id,cost\nann,$1\nTotal," + sum + "\n", key: "{id}", values: "$1", cause: "totals"})
+	}
+	newRig(t).checkMeanings(cases...)
 }
 
 // B245.

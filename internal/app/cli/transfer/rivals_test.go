@@ -199,3 +199,24 @@ func TestBugAnExportResumesNoFileThatAnotherHasWritten(t *testing.T) {
 	testkit.Check(t, os.WriteFile(path+".partial", []byte(own.String()+"torn"), 0o600))
 	testkit.Check(t, ex.ToFile(t.Context(), path))
 }
+
+// B490. The progress of 0.1.0 has no checksum.
+func TestBugAnExportWithNoChecksumIsResumedTwice(t *testing.T) {
+	r := newRig(t)
+	ex, path := &Export{Job: r.job("t", CSV), Workers: 1}, filepath.Join(t.TempDir(), "out")
+	testkit.Check(t, r.client.Table("t").Apply(t.Context(), []byte("k"), tern.Put("f", nil, 1, nil)))
+	begun, err := ex.load(t.Context(), ex.fresh())
+	testkit.Check(t, err)
+	begun.Bytes, ex.Resume = int64(len(cellHeader+"\n")), true
+	testkit.Check(t, os.WriteFile(path+".partial", []byte(cellHeader+"\n"), 0o600))
+	file, err := lockPartial(path)
+	testkit.Check(t, err)
+	testkit.Check(t, ex.checkPartial(file, &begun))
+	testkit.Check(t, ex.run(t.Context(), file, begun, []*keys.Range{{}}, ex.save))
+	closePartial(file)
+
+	testkit.Check(t, ex.ToFile(t.Context(), path))
+	whole, err := os.ReadFile(path)
+	testkit.Check(t, err)
+	testkit.Equal(t, "the file", string(whole), cellHeader+"\nk,f,,1,\n")
+}

@@ -26,6 +26,8 @@ var (
 	yearWord   = regexp.MustCompile(`\b(19|20)\d\d\b`)
 	noValue    = regexp.MustCompile(`(?i)^(-*|#?n/?a|nan|null|none|nil|-?inf)$`)
 	totalLabel = regexp.MustCompile(`(?i)^((grand |sub-?)?tot(als?|ale|aal)|sum|summe|gesamt|somme|average|avg|mean):?$|\S total$`)
+	// amount is a number with its currency or unit.
+	amount = regexp.MustCompile(`^[-+(]*([A-Z]{0,2}\p{Sc}\p{Zs}*|[A-Z]{3}\p{Zs})?[-(]?\d[\d.,:'’\p{Zs}]*[^\d\s]{0,6}$`)
 )
 
 func isDigit(c byte) bool { return c >= '0' && c <= '9' }
@@ -104,7 +106,7 @@ func (c *columns) judge(l *line) {
 	case !l.dated && c.isHeader(l.fields) && len(l.fields) >= len(c.each) && (l.why != nil || !c.hasGap(l.fields)):
 		l.why = errLikeHeader
 	case l.why != nil:
-	case !l.dated && c.isTotals(l.fields):
+	case !l.dated && (isLabelledTotals(l.fields, l.key) || c.hasSums(l.fields)):
 		l.why = errTotals
 	case !l.dated || c.lines < datedSample:
 		c.add(l.fields)
@@ -164,15 +166,30 @@ func (c *columns) isHeader(fields [][]byte) bool {
 	return true
 }
 
-// isTotals reports whether a line is a label and numbers. The label is a word such as Total, or else
-// it stands where there were always digits, and the numbers are their columns' sums.
-func (c *columns) isTotals(fields [][]byte) bool {
-	at := slices.IndexFunc(fields, func(f []byte) bool { return len(f) > 0 })
-	label := bytes.TrimSpace(fields[at])
-	if len(label) > 0 && !isDigit(label[len(label)-1]) && totalLabel.Match(label) {
-		return slices.ContainsFunc(fields, func(f []byte) bool { return shapeOf(f) == number })
+// isLabelledTotals reports whether a line has an amount, and a word such as Total or Mean that begins the line or its key.
+// Further on in a key, Mean or Sum is likelier to name a kind of reading, so only Total counts.
+func isLabelledTotals(fields [][]byte, key []byte) bool {
+	first := slices.IndexFunc(fields, func(f []byte) bool { return len(f) > 0 })
+	for i, f := range fields {
+		if f = bytes.TrimSpace(f); len(f) == 0 || isDigit(f[len(f)-1]) {
+			continue
+		}
+		namesLine := i == first || bytes.HasPrefix(key, f) || bytes.Contains(key, f) && bytes.Contains(bytes.ToLower(f), []byte("tota"))
+		if namesLine && totalLabel.Match(f) {
+			return slices.ContainsFunc(fields, isAmount)
+		}
 	}
-	if c.lines < 2 || shapeOf(label) <= max(number, c.each[at].shape) {
+	return false
+}
+
+func isAmount(field []byte) bool {
+	return shapeOf(field) == number || amount.Match(bytes.TrimSpace(field))
+}
+
+// hasSums reports whether a line has a label where there were always digits, and numbers that are their columns' sums.
+func (c *columns) hasSums(fields [][]byte) bool {
+	at := slices.IndexFunc(fields, func(f []byte) bool { return len(f) > 0 })
+	if c.lines < 2 || shapeOf(fields[at]) <= max(number, c.each[at].shape) {
 		return false
 	}
 	sums := 0

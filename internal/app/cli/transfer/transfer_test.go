@@ -18,13 +18,14 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/rowtext"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/test/clustertest"
 )
 
 var formats = []Format{CSV, JSONLines}
 
-var appendCSV = cellLines{separator: ',', spelling: csvSpelling}.appendRow
+var appendCSV = cellLines{separator: ',', appendField: rowtext.AppendField}.appendRow
 
 type rig struct {
 	*testing.T
