@@ -229,6 +229,14 @@ func (b *Budget) Grow(ctx context.Context, c *Caller, amount int64) error {
 
 // GrowAs is Grow for a caller that has a token. Tokens take turns on top.
 func (b *Budget) GrowAs(ctx context.Context, token string, c *Caller, amount int64) error {
+	err := b.grow(ctx, token, c, amount)
+	if err != nil {
+		b.turns.refused(token, b.outsize.inUse())
+	}
+	return err
+}
+
+func (b *Budget) grow(ctx context.Context, token string, c *Caller, amount int64) error {
 	if b.outsize.holds(c) > 0 {
 		return nil
 	}

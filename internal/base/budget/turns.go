@@ -2,7 +2,6 @@ package budget
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,39 +11,44 @@ import (
 const claimLife = 4 * MaxWait
 
 // turns passes the place on top from token to token. A call waits only briefly, so by the queue alone the token with the most calls
-// would always be next. A token that is refused therefore has a claim, and the place is kept for the oldest claim.
+// would always be next. A token that is refused while another has the place therefore has a claim, and while that lasts no token has the place twice.
 type turns struct {
 	mu     sync.Mutex // Guards the fields below.
 	last   string     // The token that has the place, or had it last. It has no claim.
-	claims []claim    // Oldest first.
+	claims []claim
 }
 
 type claim struct {
-	token string
-	until time.Time
+	token        string
+	since, until time.Time
+	served       map[string]bool // The tokens that have had the place since.
 }
 
 func (t *turns) allow(token string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.claims = slices.DeleteFunc(t.claims, func(c claim) bool { return time.Until(c.until) < 0 })
-	return len(t.claims) == 0 || t.claims[0].token == token
+	return !slices.ContainsFunc(t.claims, func(c claim) bool { return c.served[token] })
 }
 
 func (t *turns) granted(token string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.last, t.claims = token, slices.DeleteFunc(t.claims, func(c claim) bool { return c.token == token })
+	for _, c := range t.claims {
+		c.served[token] = true
+	}
 }
 
-func (t *turns) refused(token string) {
+// refused makes or renews a claim. An old one lasts up to three times as long, so that one late attempt does not undo a long wait.
+func (t *turns) refused(token string, taken bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	renewed := claim{token, time.Now().Add(claimLife)}
+	now := time.Now()
 	if i := slices.IndexFunc(t.claims, func(c claim) bool { return c.token == token }); i >= 0 {
-		t.claims[i] = renewed
-	} else if token != t.last {
-		t.claims = append(t.claims, renewed)
+		t.claims[i].until = now.Add(min(claimLife+now.Sub(t.claims[i].since), 3*claimLife))
+	} else if taken && token != t.last {
+		t.claims = append(t.claims, claim{token, now, now.Add(claimLife), map[string]bool{t.last: true}})
 	}
 }
 
@@ -52,20 +56,24 @@ func (t *turns) refused(token string) {
 func (b *Budget) takeTop(ctx context.Context, token string, c *Caller) error {
 	ctx, cancel := context.WithTimeout(ctx, MaxWait)
 	defer cancel()
-	for ctx.Err() == nil && !b.turns.allow(token) {
+	for ctx.Err() == nil {
+		if b.turns.allow(token) {
+			if err := b.Take(ctx, c, b.half()+1); err != nil {
+				return err
+			}
+			b.turns.granted(token)
+			return nil
+		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(sweepEvery):
 		}
 	}
-	err := b.refusal()
-	if ctx.Err() == nil {
-		err = b.Take(ctx, c, b.half()+1)
-	}
-	if err == nil {
-		b.turns.granted(token)
-	} else if !errors.Is(ctx.Err(), context.Canceled) {
-		b.turns.refused(token)
-	}
-	return err
+	return b.refusal()
+}
+
+func (b *Budget) inUse() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used.total() > 0
 }
