@@ -29,6 +29,10 @@ func TestBugCurlCannotWriteThroughABalancingProxy(t *testing.T) {
 			}
 		}})
 		defer proxy.Close()
+		unfollowed := exec.CommandContext(r.ctx, "curl", "-sSf", "-H", "Content-Type: application/json", "-d", rowLine("k", "v"), proxy.URL+rowsPath+"/rows")
+		if unfollowed.Run() == nil {
+			t.Errorf("curl without -L succeeded behind a proxy (that shows itself: %v)", showsItself)
+		}
 		for i := range 10 {
 			key := fmt.Sprint(i, showsItself)
 			out, err := exec.CommandContext(r.ctx, "curl", "-sSfL", "-H", "Content-Type: application/json", "-d", rowLine(key, "v"), proxy.URL+rowsPath+"/rows").CombinedOutput()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"net/http"
 	"time"
 
@@ -17,21 +16,23 @@ import (
 const (
 	// A body of up to smallBytes needs no room: the limits on calls bound those.
 	smallBytes = 64 << 10
+	// One of up to modestBytes has a room of its own, so that it does not wait for long uploads.
 	// One of unknown length gets room for modestBytes, and only if it has more for all that it may have.
 	// Bodies that got their room bit by bit could fill it between them, and none finish.
 	modestBytes = 1 << 20
 	// maxSilence is how long an upload may bring nothing while others need its room. It outlasts several retransmissions.
 	maxSilence = 5 * time.Second
+	// maxUpload sets the least pace while others need the room: that at which an upload would fill its share in this time.
+	maxUpload = 3 * time.Minute
 )
 
 // bodies is the room for those of requests, from before they are read until they are answered. Parsed, they take a few times as much.
-// The wait for it has no limit of its own, since each holder gets on or is evicted.
 type bodies struct{ modest, large *room }
 
 func newBodies() bodies {
 	return bodies{
-		modest: newRoom("bytes of chunked requests", shares{24 * modestBytes, 16 * modestBytes, 4 * modestBytes, 16 * modestBytes}, math.MaxInt64),
-		large:  newRoom("bytes of large requests", shares{3 * maxBodyBytes, 2 * maxBodyBytes, maxBodyBytes / 4, 2 * maxBodyBytes}, math.MaxInt64),
+		modest: newRoom("bytes of requests", shares{24 * modestBytes, 16 * modestBytes, 4 * modestBytes, 16 * modestBytes}, maxSilence+maxUpload),
+		large:  newRoom("bytes of large requests", shares{3 * maxBodyBytes, 2 * maxBodyBytes, maxBodyBytes / 4, 2 * maxBodyBytes}, maxSilence+maxUpload),
 	}
 }
 
@@ -44,6 +45,8 @@ func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int6
 	steps := []step{{nil, smallBytes}, {b.large, r.ContentLength}}
 	if r.ContentLength < 0 {
 		steps = []step{{nil, smallBytes}, {b.modest, modestBytes}, {b.large, limit}}
+	} else if r.ContentLength <= modestBytes {
+		steps[1].room = b.modest
 	}
 	var body bytes.Buffer
 	for _, next := range steps {
@@ -52,7 +55,7 @@ func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int6
 		}
 		if next.room != nil {
 			c.caller.Expect(maxWriteWait, 0) // After that it makes way for those who need its place.
-			if err := next.room.takeAmount(c, access.CallerOf(r.Context()), next.size); err != nil {
+			if err := next.room.takeAmount(c, access.CallerOf(r.Context()), &c.sender, next.size); err != nil {
 				return nil, err
 			}
 			c.caller.Arrived()
@@ -62,7 +65,8 @@ func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int6
 			body.Grow(int(next.size) - body.Len() + 2*bytes.MinRead)
 		}
 		err := c.transfer(http.NewResponseController(w).SetReadDeadline, func() error {
-			_, err := body.ReadFrom(upload{io.LimitReader(r.Body, next.size+1-int64(body.Len())), c})
+			defer c.sender.Arrived()
+			_, err := body.ReadFrom(&upload{io.LimitReader(r.Body, next.size+1-int64(body.Len())), c, next.size, time.Now().Add(maxSilence)})
 			return err
 		})
 		switch {
@@ -78,13 +82,19 @@ func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int6
 	return nil, invalid("the body has over %d MiB: send it in several requests", limit>>20)
 }
 
-// upload is a body whose call has stalled only while nothing comes.
+// upload is a body whose call has stalled if nothing comes, or it has fallen behind the least pace.
 type upload struct {
 	io.Reader
 	call *call
+	size int64
+	due  time.Time // What has come is enough until then.
 }
 
-func (u upload) Read(p []byte) (int, error) {
-	u.call.caller.Expect(maxSilence, 0)
-	return u.Reader.Read(p)
+func (u *upload) Read(p []byte) (int, error) {
+	left := min(maxSilence, time.Until(u.due))
+	u.call.caller.Expect(left, 0)
+	u.call.sender.Expect(left, 0)
+	n, err := u.Reader.Read(p)
+	u.due = u.due.Add(maxUpload * time.Duration(n) / time.Duration(u.size))
+	return n, err
 }

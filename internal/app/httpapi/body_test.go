@@ -77,3 +77,58 @@ func TestBugOneTokenHoldsAllTheRoomForBodies(t *testing.T) {
 		})
 	}
 }
+
+// receiveAtOnce reads a body that comes with no pause. The call keeps its room.
+func receiveAtOnce(c *call, b bodies, token *access.Token, size int) error {
+	ctx := access.WithCaller(c.ctx, access.Caller{Token: token})
+	_, err := b.read(c, httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader(strings.Repeat("v", size))), maxBodyBytes)
+	return err
+}
+
+func TestBugSlowUploadsBlockAllOthers(t *testing.T) {
+	for _, test := range []struct{ bytesPerS, other int }{{15_000, 1_000_000}, {15_000, maxBodyBytes}, {128 << 10, 1_000_000}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			b := newBodies()
+			var uploads sync.WaitGroup
+			for range 3 {
+				c := newCall(ctx)
+				uploads.Go(func() { _ = receiveLargest(c, b, nil, slowBody{c.ctx, test.bytesPerS / 10, time.Second / 10}) })
+			}
+			time.Sleep(10 * time.Second)
+			if err := receiveAtOnce(newCall(ctx), b, nil, test.other); err != nil || ctx.Err() != nil {
+				t.Errorf("%+v: the other body waited for 10 s, or got %v", test, err)
+			}
+			uploads.Wait()
+		})
+	}
+}
+
+func TestBugALimitedTokenEvictsItsOwnWrite(t *testing.T) {
+	token := &access.Token{Name: "limited", Grants: access.Grants{RowsPerSecond: 10}}
+	for _, size := range []int{1_000_000, 2_800_000} {
+		synctest.Test(t, func(t *testing.T) {
+			b, silent := newBodies(), newCall(t.Context())
+			var writes sync.WaitGroup
+			writes.Go(func() {
+				body := io.MultiReader(strings.NewReader(strings.Repeat("v", 2*smallBytes)), slowBody{silent.ctx, 1, time.Hour})
+				if err := receiveLargest(silent, b, token, body); !errors.Is(err, errMadeWay) {
+					t.Errorf("its silent upload got %v", err)
+				}
+			})
+			synctest.Wait()
+			for _, size := range []int{size, size, size, size, size, size, maxBodyBytes} {
+				writes.Go(func() {
+					c := newCall(t.Context())
+					defer c.end()
+					err := receiveAtOnce(c, b, token, size)
+					if time.Sleep(10 * time.Second); err != nil || c.ctx.Err() != nil {
+						t.Errorf("a write of %d bytes that waits out the limit got %v, %v", size, err, context.Cause(c.ctx))
+					}
+				})
+			}
+			writes.Wait()
+		})
+	}
+}

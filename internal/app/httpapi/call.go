@@ -21,6 +21,8 @@ type call struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	caller budget.Caller
+	// sender is the call as its own token sees it, if that has a limit. It stalls only in the upload, since the write may be waiting out that limit.
+	sender budget.Caller
 	atEnd  []func() // These give back its room.
 
 	mu          sync.Mutex
@@ -39,6 +41,8 @@ func newCall(ctx context.Context) *call {
 			_ = c.setDeadline(time.Now()) // It fails only if the connection has ended.
 		}
 	}
+	c.sender.Known.Store(true)
+	c.sender.Evict = c.caller.Evict
 	return c
 }
 

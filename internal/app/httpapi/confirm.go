@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"math"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -131,19 +130,14 @@ func (c *conversation) respond(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	// Unless it has -L, curl takes any redirect for success, even with -f. So its answer is cut short by a byte, which makes it fail.
-	// With -L it ignores the body. A proxy may drop such an answer. One that does not show itself is made to flush the head, by padding.
-	if answer.Location != "" && strings.HasPrefix(r.UserAgent(), "curl/") && !proxied(r) {
+	// With -L it ignores the body. Padding makes a proxy pass on the head before it meets the break.
+	if answer.Location != "" && strings.HasPrefix(r.UserAgent(), "curl/") {
 		answer.JSON = append(answer.JSON, strings.Repeat("\r", 4<<10)...)
 		w.Header().Set("Content-Length", strconv.Itoa(len(answer.JSON)+1))
 		w.Header().Set("Connection", "close")
 	}
 	send(w, answer)
 	return nil
-}
-
-func proxied(r *http.Request) bool {
-	signs := []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
-	return slices.ContainsFunc(signs, func(name string) bool { return r.Header[name] != nil })
 }
 
 // ask returns the secret by which the next question is answered.

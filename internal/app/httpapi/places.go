@@ -46,11 +46,11 @@ func newPlaces(what string, limit int64, maxWait time.Duration) *room {
 }
 
 // take gets a place.
-func (r *room) take(c *call, who access.Caller) error { return r.takeAmount(c, who, 1) }
+func (r *room) take(c *call, who access.Caller) error { return r.takeAmount(c, who, &c.caller, 1) }
 
-// takeAmount gets what the call gives back when it ends.
-func (r *room) takeAmount(c *call, who access.Caller, amount int64) error {
-	budgets := []*budget.Budget{r.all}
+// takeAmount gets what the call gives back when it ends. Among the calls of a token that has a limit, it is judged as asLimited.
+func (r *room) takeAmount(c *call, who access.Caller, asLimited *budget.Caller, amount int64) error {
+	budgets, first := []*budget.Budget{r.all}, &c.caller
 	if who.Token != nil {
 		own, calls := r.count(who, 1)
 		c.atEnd = append(c.atEnd, func() { r.count(who, -1) })
@@ -60,15 +60,19 @@ func (r *room) takeAmount(c *call, who access.Caller, amount int64) error {
 		case calls > maxCallsOfToken:
 			return errs.New(errs.Busy, "the node has too many %s just now: try again", r.callsOf(who))
 		default:
-			budgets = []*budget.Budget{own, r.limited, r.all}
+			budgets, first = []*budget.Budget{own, r.limited, r.all}, asLimited
 		}
 	}
 	began := time.Now()
-	for _, b := range budgets {
-		if err := b.TakeWithin(c.ctx, &c.caller, amount, r.maxWait-time.Since(began)); err != nil {
+	for i, b := range budgets {
+		holder := &c.caller
+		if i == 0 {
+			holder = first
+		}
+		if err := b.TakeWithin(c.ctx, holder, amount, r.maxWait-time.Since(began)); err != nil {
 			return err
 		}
-		c.atEnd = append(c.atEnd, func() { b.Release(&c.caller) })
+		c.atEnd = append(c.atEnd, func() { b.Release(holder) })
 	}
 	return nil
 }

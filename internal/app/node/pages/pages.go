@@ -100,6 +100,8 @@ func (s *Site) guarded() http.Handler {
 			}
 			if r = r.WithContext(access.WithCaller(r.Context(), caller)); !strings.Contains(pattern, API) {
 				r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+			} else {
+				r.Body = upload{r.Body, r.Context().Value(visitKey{}).(*visit)}
 			}
 			s.mux.ServeHTTP(w, r)
 		case errs.Is(err, errs.Unauthenticated):

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log"
 	"log/slog"
 	"net"
@@ -27,6 +28,8 @@ const (
 	maxBodyBytes   = 1 << 20
 	// httpTimeout is how long a silent visitor may keep its connection even with room to spare.
 	httpTimeout = 30 * time.Second
+	// maxSilence is how long an upload may bring nothing while others need its connection.
+	maxSilence = 5 * time.Second
 	// With TLS, a connection may send maxStrangerBytes until it has shown a token or a certificate: TLS would
 	// hold 256 KiB of certificates, even after its handshake. Each half is enough for a handshake, or for a request.
 	maxStrangerBytes = 64 << 10
@@ -108,11 +111,33 @@ func attend(r *http.Request) (done func()) {
 	v.listener.handshakes.Trust(v.RemoteAddr())
 	if r.ContentLength != 0 { // The body may never come, and net/http waits for it even if the page does not.
 		v.Await(0)
-		return func() {}
+	} else {
+		v.received()
 	}
+	return func() { v.attended.Store(false); v.Await(0) }
+}
+
+// received says that the whole request has come.
+func (v *visit) received() {
 	v.attended.Store(true)
 	v.Arrived()
-	return func() { v.attended.Store(false); v.Await(0) }
+}
+
+// upload is a body that keeps its connection while it comes. Only the API's do, since that limits their number.
+type upload struct {
+	io.ReadCloser
+	visit *visit
+}
+
+func (u upload) Read(p []byte) (int, error) {
+	u.visit.Expect(maxSilence, 0)
+	n, err := u.ReadCloser.Read(p)
+	if errors.Is(err, io.EOF) {
+		u.visit.received()
+	} else if err == nil {
+		u.visit.Expect(httpTimeout, 0) // The page may wait for room before it reads on.
+	}
+	return n, err
 }
 
 // limitedListener is a listener that makes room for each visit, until ctx ends.
