@@ -12,7 +12,7 @@ A slow reader nearly always has a piece half sent, and the connection ends where
 
 CSV goes to the socket in whole lines, up to 3,500 bytes at a time, and only when a good part of its buffer is free. The kernel takes such a write whole, and delivers it even if the process dies. Ending pieces at rows (B329) was not enough.
 
-Given up for a break in the network or a proxy, and for longer lines. There the text can end after any byte. RFC 4180 lets the last line lack its end, so a line that is cut just after its last comma is valid, whatever is quoted. Only another column would show it, which would break the programs that read these five. The missing last chunk shows every break.
+Given up for a break in the network or a proxy, and for longer lines. There the text can end after any byte. RFC 4180 lets the last line lack its end, so a line that is cut just after its last comma is valid, whatever is quoted. Always quoting the value would leave that cut, and one between two doubled quotation marks, and would change the output that the manual shows. Only another column would show it, which would break the programs that read these five. The missing last chunk shows every break.
 
 ## Test
 

@@ -866,3 +866,9 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2489](2489-b489-paths-of-several-escapes.md) B489: paths of several escapes became bytes
 - [2490](2490-b490-an-export-resumed-twice.md) B490: an export of 0.1.0 could be resumed only once
 - [2491](2491-b491-totals-with-units.md) B491: totals with units or a later label became rows
+- [2471](2471-b471-claims-lock-each-other-out.md) B471: two tokens kept each other from large rows for ever
+- [2472](2472-b472-slow-uploads-block-all.md) B472: slow uploads kept out all large HTTP bodies
+- [2473](2473-b473-a-limited-token-evicts-itself.md) B473: a token with a limit evicted its own HTTP writes
+- [2474](2474-b474-curl-succeeds-unwritten.md) B474: behind a proxy, curl succeeded with nothing written
+- [2475](2475-b475-unmarked-additions.md) B475: an addition that an older Go client retries counts twice
+- [2476](2476-b476-idle-connections-cut-uploads.md) B476: idle connections cut steady uploads

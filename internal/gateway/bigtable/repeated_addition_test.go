@@ -120,3 +120,16 @@ func TestBugARetriedPutUndoesAWriteThatCameBetweenItsAttempts(t *testing.T) {
 		testkit.KnownBug(t, 403)("the cell has %q", got)
 	}
 }
+
+// Before v1.59.0, Google's Go client sends an addition again, with nothing to mark it, if its answer is lost.
+func TestBugAnAdditionThatIsRetriedWithNoMarkCountsTwice(t *testing.T) {
+	u := serveCluster(t)
+	createAggregates(t, u)
+	method, req := request(t, "MutateRow", "table_name:T "+addOne("a", "sum"))
+	for range 2 {
+		testkit.Check(t, u.conn.Invoke(t.Context(), method, req, new(pb.MutateRowResponse)))
+	}
+	if sum := sumOf(t, u, "a"); sum != 1 {
+		testkit.KnownBug(t, 475)("the sum is %d", sum)
+	}
+}
