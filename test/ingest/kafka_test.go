@@ -166,6 +166,26 @@ func TestBugABatchThatWouldSwellPastTheBridgesMemoryIsRefusedAndStays(t *testing
 	r.bridge("%s --max-batch-mib 150", kafka.command()).until("the batch is written", func() bool { return r.having("x") == 2 })
 }
 
+// B477.
+func TestBugToSkipALargeBatchSkipsNothingElse(t *testing.T) {
+	t.Parallel()
+	kafka, r := startKafka(t, kafkaOptions{}), newSmallRig(t)
+	const before = 5000 // For several polls.
+	r.send(kafka.publish, "before", before, "x")
+	producer := kafka.newClient(kgo.ProducerBatchCompression(kgo.ZstdCompression()), kgo.ProducerBatchMaxBytes(8<<20))
+	testkit.Check(t, producer.ProduceSync(t.Context(), &kgo.Record{Value: make([]byte, 5<<20)}).FirstErr())
+	r.send(kafka.publish, "after", 1, "last")
+	command := kafka.command() + " --group g --max-batch-mib 4 --timeout 2m"
+	for range 2 { // The second has nothing before the batch.
+		r.tern("%s", command).exits(1, fmt.Sprint("move the group to offset ", before+1))
+		testkit.Equal(t, "the rows at the exit", r.having("x"), before)
+		testkit.Equal(t, "the committed offset", kafka.committed("g"), before)
+	}
+	past := kadm.Offsets{"fleet": {0: {Topic: "fleet", At: before + 1, LeaderEpoch: -1}}}
+	kafka.until("the group is moved", func() bool { return kadm.NewClient(kafka.client).CommitAllOffsets(t.Context(), "g", past) == nil })
+	r.bridge("%s", command).until("it is past the batch", func() bool { return r.having("last") == 1 })
+}
+
 // B425. The offset is as 0.1.0 may have committed it for an earlier topic of the name.
 func TestBugAnOffsetThatNamesNoTopicIsBelieved(t *testing.T) {
 	t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/gateway/bridge"
 )
 
@@ -25,6 +27,8 @@ type member struct {
 	// fit ends when the member has to be replaced, and says why.
 	fit    context.Context
 	retire context.CancelCauseFunc
+
+	large *kgo.ErrDecompressTooLarge // The batch at which the bridge must exit. Only receive uses it.
 
 	hasLooked       atomic.Bool         // For rivals.
 	received, acked atomic.Int64        // Batches.
@@ -47,6 +51,7 @@ type tenure struct {
 	// next is the first message that has not been acknowledged. Its offset is negative until that is known.
 	next      kgo.EpochOffset
 	committed int64
+	isBlocked bool // By a batch that is too large.
 }
 
 // join gives the source a new member.
@@ -90,7 +95,14 @@ func (m *member) receive(ctx context.Context) (bridge.Batch, error) {
 	defer context.AfterFunc(m.fit, cancel)()
 	defer m.client.AllowRebalance()
 	for ; ; m.client.AllowRebalance() {
+		if m.large != nil {
+			return bridge.Batch{}, m.stopAt(ctx, m.large)
+		}
 		fetches := m.client.PollRecords(ctx, bridge.BatchMessages)
+		if slices.ContainsFunc(fetches.Errors(), func(f kgo.FetchError) bool { return errors.As(f.Err, &m.large) }) {
+			// The error comes with the first of the records that precede the batch.
+			fetches = append(fetches, m.client.PollFetches(nil)...) //nolint:staticcheck // With no context it takes only what is buffered.
+		}
 		for _, fetch := range fetches {
 			for _, topic := range fetch.Topics {
 				m.noteID(topic.Topic, topic.TopicID)
@@ -100,9 +112,8 @@ func (m *member) receive(ctx context.Context) (bridge.Batch, error) {
 			return bridge.Batch{}, err
 		}
 		for _, failure := range fetches.Errors() {
-			if large, ok := errors.AsType[*kgo.ErrDecompressTooLarge](failure.Err); ok {
-				return bridge.Batch{}, fmt.Errorf("the batch at offset %d of %s, partition %d, takes over %d MiB once it is decompressed. It stays with the broker: "+
-					"raise --max-batch-mib or, to skip it, move the group to offset %d", large.Offset, large.Topic, large.Partition, m.inflater.maxBytes>>20, large.NextOffset)
+			if errors.Is(failure.Err, kgo.ErrMaxDecompress) && m.large != nil {
+				continue
 			} else if isLasting(failure.Err) {
 				return bridge.Batch{}, fmt.Errorf("reading %s from Kafka: %w", strings.Join(m.Topics, ", "), failure.Err)
 			} else if !errors.Is(failure.Err, errInflated) {
@@ -111,10 +122,32 @@ func (m *member) receive(ctx context.Context) (bridge.Batch, error) {
 				})
 			}
 		}
-		if fetches.NumRecords() > 0 {
+		if fetches.NumRecords() > 0 || m.large != nil {
 			return m.batchOf(fetches), nil
 		}
 	}
+}
+
+// stopAt fails for a batch only once all before it is committed, so that to skip it skips nothing else.
+func (m *member) stopAt(ctx context.Context, large *kgo.ErrDecompressTooLarge) error {
+	p := partition{large.Topic, large.Partition}
+	isCommitted := func() bool {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if t := m.tenures[p]; t != nil && t.isBlocked {
+			return m.acked.Load() == m.received.Load() && !uncommitted(p, t)
+		}
+		m.retire(errors.New("a partition has moved while the bridge was stopping at a large batch"))
+		return false
+	}
+	for m.Group != "" && !isCommitted() {
+		if err := backoff.Sleep(ctx, commitEvery); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the batch at offset %d of %s, partition %d, takes over %d MiB once it is decompressed. It stays with the broker: "+
+		"raise --max-batch-mib or, to skip it, move the group to offset %d in that partition alone",
+		large.Offset, large.Topic, large.Partition, m.inflater.maxBytes>>20, large.NextOffset)
 }
 
 func (m *member) batchOf(fetches kgo.Fetches) bridge.Batch {
@@ -126,7 +159,10 @@ func (m *member) batchOf(fetches kgo.Fetches) bridge.Batch {
 		if m.Group == "" {
 			t = new(tenure)
 		}
-		if len(p.Records) == 0 || t == nil {
+		if t == nil {
+			return
+		}
+		if t.isBlocked = errors.Is(p.Err, kgo.ErrMaxDecompress); len(p.Records) == 0 {
 			return
 		}
 		if t.next.Offset < 0 {
