@@ -872,3 +872,13 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2474](2474-b474-curl-succeeds-unwritten.md) B474: behind a proxy, curl succeeded with nothing written
 - [2475](2475-b475-unmarked-additions.md) B475: an addition that an older Go client retries counts twice
 - [2476](2476-b476-idle-connections-cut-uploads.md) B476: idle connections cut steady uploads
+- [2477](2477-b477-skipping-a-batch-skips-more.md) B477: to skip a large batch skipped earlier messages too
+- [2478](2478-b478-retained-readings-return.md) B478: deleted retained readings returned in four more ways
+- [2479](2479-b479-namesakes-at-one-address.md) B479: namesakes at one address dropped retained messages
+- [2480](2480-b480-a-standby-misses-its-notes.md) B480: a standby missed its notes
+- [2481](2481-b481-flapping-link-ends-bridge.md) B481: a link that kept failing ended a bridge
+- [2482](2482-b482-letter-outlasts-its-correction.md) B482: a draft's letter outlasted its correction
+- [2483](2483-b483-letters-miss-a-limit.md) B483: letters missed an age limit that had been shorter
+- [2484](2484-b484-outage-ends-the-check-of-case.md) B484: an outage ended a bridge's check of case
+- [2487](2487-b487-cut-off-standby.md) B487: a standby that was cut off for 7 days wrote its queue
+- [2486](2486-b486-noted-twice.md) B486: a message that was noted twice left a letter

@@ -163,6 +163,13 @@ func (r *rig) awaitAll(f fleet, messages int) {
 			continue
 		}
 		r.Logf("of %d confirmed messages, %d are rows and %d are dead letters", messages, rows, letters)
+		others := map[string]int{}
+		for value, why := range reasons {
+			if bad[value] == "" {
+				others[why]++
+			}
+		}
+		r.Log("the letters of good messages, by reason:", others)
 		testkit.Equal(r, "the rows", rows, messages-len(bad))
 		testkit.Equal(r, "the dead letters", letters, len(bad))
 		for value, why := range bad {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,4 +76,59 @@ func TestBugABridgeMakesNoColumnBesideAnImportsInAnotherCase(t *testing.T) {
 	contains(t, reasons[fuel], `"fuel" beside the table's "Fuel"`)
 	r.tern("ingest replay readings --key {device}#{time} --lower-case").exits(0)
 	contains(t, r.cells(), "speed=1", "speed=3")
+}
+
+// B482.
+func TestBugADraftsLetterGoesThoughAThirdMessageFollowsItsCorrection(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	start := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command(), name) }
+	start("standby").stop()
+	first := start("first")
+	r.send(mosquitto.publisher(), "truck", 10, "draft")
+	first.until("the drafts are written", func() bool { return first.written() == 10 })
+	mosquitto.stop()
+	mosquitto.restart()
+	r.send(mosquitto.publisher(), "truck", 10, "final")
+	first.until("the corrections are written", func() bool { return r.having("final") == 10 })
+	first.stop()
+	mosquitto.Kill() // So the standby gets the drafts alone.
+	mosquitto.restart()
+	standby := start("standby")
+	standby.until("the drafts have letters", func() bool { return r.letterCount() == 10 })
+	standby.stop()
+	r.send(mosquitto.publisher(), "truck", 10, "final")
+	r.send(mosquitto.publisher(), "truck", 10, "third")
+	start("standby").until("it has caught up", func() bool { return r.having("third") == 10 })
+	testkit.Equal(t, "the letters", r.letterCount(), 0)
+}
+
+// B483.
+func TestBugLettersFollowAnAgeLimitThatWasShorterThanTheirs(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newRig(t, local.Options{Servers: 1})
+	r.tern("table create readings r:age=1d").exits(0)
+	r.tern("table create readings-dead-letters message:age=2d").exits(0)
+	b := r.bridge("%s", mosquitto.command())
+	r.tern("table alter readings --set r:age=30d").exits(0)
+	follows := func() bool {
+		letters, err := r.client.DescribeTable(t.Context(), deadLetters)
+		return err == nil && letters.Families[0].Rule.MaxAge == 30*24*time.Hour
+	}
+	b.until("the bridge has seen the change", func() bool { return follows() || strings.Count(b.output(), "do not expire as") > 1 })
+	testkit.Equal(t, "whether the letters last 30 days", follows(), true)
+}
+
+// B484.
+func TestBugAnOutageAtTheFirstMessageDoesNotEndTheCheckOfCase(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	r.tern("put readings a r:speed=1").exits(0)
+	b, speed := r.bridge("%s", mosquitto.command()), `{"device":"b","time":"`+nine+`","Speed":3}`
+	r.killCluster()
+	testkit.Check(t, mosquitto.publisher()(t.Context(), message{"b", []byte(speed)}))
+	time.Sleep(6 * time.Second) // Longer than one read of the table's columns may take.
+	r.restartCluster()
+	b.until("it is settled", func() bool { return b.written()+int(b.metric(`tern_ingest_set_aside_total{reason="bad"}`)) == 1 })
+	testkit.Equal(t, "the messages that are written", b.written(), 0)
 }

@@ -152,7 +152,13 @@ func New(ctx context.Context, o Options) (*Bridge, error) {
 	}
 	b := &Bridge{Options: o, tableID: ids.Table(id), family: family.Name, rule: family.Rule, maxBytes: table.MaxBytes}
 	b.waitLog.Interval, b.badLog.Interval, b.badLog.First = logEvery, logEvery, 10
-	o.Mapping.CompareWith(ctx, o.Client.Table(o.Table), family.Name)
+	o.Mapping.CompareWith(ctx, o.Client.Table(o.Table), family.Name, func(read func() error) error {
+		b.lag.await(time.Now())
+		return backoff.While(ctx, func(err error) bool {
+			b.logWait(err)
+			return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, tern.ErrUnavailable)
+		}, read)
+	})
 	b.expiry, err = mapping.WatchExpiry(ctx, o.Table, o.Client.ExpiredBefore)
 	return b, err
 }

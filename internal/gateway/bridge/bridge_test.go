@@ -130,7 +130,7 @@ func TestPeersEndOnTheLastMessageAndRepeatOnlyWhatIsDeliveredAgain(t *testing.T)
 			if at := next[name]; repeats > 0 && dice.IntN(5) == 0 {
 				next[name], repeats = dice.IntN(at+1), repeats-1
 			} else if at < len(stream) {
-				if next[name]++; !a.pass(peers{name, others}, "t", stream[at:at+1]) {
+				if next[name]++; !a.pass(peers{own: name, others: others}, "t", stream[at:at+1]) {
 					written = append(written, stream[at])
 				}
 			}

@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
@@ -53,13 +54,13 @@ func (b *Bridge) putRows(ctx context.Context, r round) error {
 var (
 	errUncompared = errors.New(writtenBefore + "it is retained, so it has replaced no cell, and the bridge's token may not read whether one differs. " +
 		"A replay deletes this letter if none does. Otherwise delete it, or replay with --overwrite")
-	errHadBefore = errors.New(writtenBefore + "it is retained, and an earlier session had its topic. Delete this letter, or replay with --overwrite")
+	errHadBefore = errors.New(writtenBefore + "it is retained, and an earlier subscription had its topic. Delete this letter, or replay with --overwrite")
 )
 
-// fillRow takes a retained message. Unless an earlier session has had it, it writes those of its cells that the table lacks, as if
+// fillRow takes a retained message. Unless an earlier subscription has had it, it writes those of its cells that the table lacks, as if
 // it had come before all others. It may be newer all the same, so it leaves a letter unless the table is then seen to have it.
 func (b *Bridge) fillRow(ctx context.Context, s slot) (err error) {
-	had, whole := b.session.followsAnother(s.message().Topic), false
+	had, whole := b.session.hadBefore(s.message().Topic), false
 	if !had {
 		err = b.persist(ctx, func() error {
 			return b.Client.Table(b.Table).PutIfAbsent(ctx, s.row().Key, b.appendPuts(nil, s.row())...)
@@ -75,6 +76,8 @@ func (b *Bridge) fillRow(ctx context.Context, s slot) (err error) {
 		})
 	}
 	switch denied := errors.Is(err, tern.ErrDenied); {
+	case errors.Is(err, tern.ErrInvalid) && had:
+		s.why[s.index] = fmt.Errorf("%s%w", writtenBefore, err)
 	case errors.Is(err, tern.ErrInvalid):
 		s.why[s.index] = err
 	case err != nil && !denied:

@@ -20,21 +20,24 @@ const (
 	readingHashBytes, messageHashBytes = 12, 8
 	// maxNoted bounds the messages that are noted for one reading and peer. A peer that is further behind writes them all.
 	maxNoted = 1024
+	// letterSuffix follows an epoch in the column that has the key of its letter.
+	letterSuffix = "?"
 )
 
 // account is the ledger's row for one reading.
 type account struct {
 	// ahead has, by a session's epoch, the hashes of the last messages to have been written, as far as that session has yet to reach them.
-	ahead   map[string][][]byte
-	written bool // By this round.
-	last    slot // The round's last message for the reading.
+	ahead           map[string][][]byte
+	written, passed bool   // Some message, by this round.
+	last            slot   // The round's last message for the reading.
+	hash            []byte // That of last.
 }
 
 // pass reports whether a session's next message has been written. If not, it notes that for the peers that get it too.
 func (a *account) pass(peers peers, topic string, hash []byte) (done bool) {
 	session := peers.own
 	if at := slices.IndexFunc(a.ahead[session], func(h []byte) bool { return slices.Equal(h, hash) }); at >= 0 {
-		a.ahead[session] = a.ahead[session][at+1:]
+		a.ahead[session], a.passed = a.ahead[session][at+1:], true
 		return true
 	}
 	a.ahead[session], a.written = nil, true // This one is written over those, so they must be written again when they come.
@@ -47,13 +50,25 @@ func (a *account) pass(peers peers, topic string, hash []byte) (done bool) {
 	return false
 }
 
+// adopt takes over what is noted for the sessions that this one may be, since it has got a message for the reading.
+func (a *account) adopt(peers peers) {
+	for _, epoch := range peers.continued {
+		for _, suffix := range []string{"", letterSuffix} {
+			if len(a.ahead[epoch+suffix]) > len(a.ahead[peers.own+suffix]) {
+				a.ahead[peers.own+suffix] = a.ahead[epoch+suffix]
+			}
+			delete(a.ahead, epoch+suffix)
+		}
+	}
+}
+
 // share marks the messages that a peer has written as done, has the others written, and notes those for the peers.
 // It must be the session's turn. The session may be nil if there are no peers.
 func (s *Session) share(ctx context.Context, peers peers, r round, write func() error) error {
 	for m := range r.slots {
 		m.done[m.index] = m.message().repeat
 	}
-	if len(peers.others) == 0 {
+	if !peers.mayHaveNotes {
 		if err := write(); err != nil {
 			return err
 		}
@@ -74,11 +89,16 @@ func (s *Session) share(ctx context.Context, peers peers, r round, write func() 
 		if accounts[key] == nil {
 			accounts[key] = &account{ahead: map[string][][]byte{}}
 		}
-		accounts[key].last = m
+		accounts[key].last, accounts[key].hash = m, hash
 		items = append(items, item{m, accounts[key], hash})
 	}
 	if err := s.bridge.persist(ctx, func() error { return s.load(ctx, accounts) }); err != nil {
 		return fmt.Errorf("reading table %s: %w", s.table, err)
+	}
+	for key, a := range accounts {
+		if a.adopt(peers); len(a.ahead)+len(peers.others) == 0 {
+			delete(accounts, key) // There is nothing to store.
+		}
 	}
 	for _, i := range items {
 		i.done[i.index] = i.account.pass(peers, i.message().Topic, i.hash)
@@ -125,12 +145,14 @@ var errSuperseded = errors.New(writtenBefore + "another bridge has written it, a
 // keepDoubtful keeps a letter of each message that is passed over while later ones are noted, until those have come.
 // If they never do, either the broker has lost them, or the message is a new one with an old value.
 func (s *Session) keepDoubtful(ctx context.Context, epoch string, accounts map[string]*account) error {
-	letters, column := s.bridge.newLetters(), epoch+"?"
+	letters, column := s.bridge.newLetters(), epoch+letterSuffix
 	for _, a := range accounts {
-		if key := slices.Concat(a.ahead[column]...); len(key) > 0 && !a.written {
+		if key := slices.Concat(a.ahead[column]...); len(key) > 0 && a.passed {
 			letters.batch.Add(key, tern.DeleteFamily(letterFamily))
 		}
-		if delete(a.ahead, column); len(a.ahead[epoch]) == 0 || a.last.row().Key == nil {
+		// A message that was sent or written twice is noted twice, and does not correct itself.
+		superseded := slices.ContainsFunc(a.ahead[epoch], func(h []byte) bool { return !slices.Equal(h, a.hash) })
+		if delete(a.ahead, column); !superseded || a.last.row().Key == nil {
 			continue
 		}
 		key := append(letterKey(a.last.message()), "#"+epoch...)
@@ -189,7 +211,11 @@ func changesTo(peers peers, accounts map[string]*account) (before, after, used *
 		to := used
 		if a.written {
 			to = after
-			before.Add([]byte(key), tern.DeleteColumn(wire.RecentFamily, []byte(peers.own)))
+			var forget []tern.Mutation
+			for _, epoch := range peers.epochs() {
+				forget = append(forget, tern.DeleteColumn(wire.RecentFamily, []byte(epoch)))
+			}
+			before.Add([]byte(key), forget...)
 		}
 		mutations := []tern.Mutation{tern.DeleteRow()}
 		for name, hashes := range a.ahead {

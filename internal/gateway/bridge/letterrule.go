@@ -54,7 +54,7 @@ func (b *Bridge) warnOfRules(letters, readings tern.Rule) {
 	}
 }
 
-// followRule lengthens the life of the dead letters when the readings' is lengthened, if they were the same and the token may.
+// followRule lengthens the life of the dead letters when the readings' is lengthened, if it was no shorter and the token may.
 func (b *Bridge) followRule(ctx context.Context) {
 	for known := b.rule; backoff.Sleep(ctx, signEvery) == nil; {
 		readings, err := b.Client.DescribeTable(ctx, b.Table)
@@ -67,7 +67,7 @@ func (b *Bridge) followRule(ctx context.Context) {
 			continue
 		}
 		has, wants := ruleOf(letters, letterFamily), ruleForLetters(now)
-		follows := lifeOf(has) == lifeOf(known) && lifeOf(wants) > lifeOf(has)
+		follows := lifeOf(has) >= lifeOf(known) && lifeOf(wants) > lifeOf(has)
 		if known = now; !follows || b.Client.AlterTable(ctx, b.DeadLetters, tern.SetRule(letterFamily, wants)) != nil {
 			b.warnOfRules(has, now)
 		}

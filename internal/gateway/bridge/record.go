@@ -15,14 +15,17 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// The record is one row. It has a column for each session, and versionColumn, which no session's name can be. See docs/formats/sessions.md.
-var recordKey, versionColumn = []byte("sessions"), []byte{}
+// The record is one row. It has a column for each session, and two more, which no session's name can be. See docs/formats/sessions.md.
+var recordKey, versionColumn, historyColumn = []byte("sessions"), []byte{}, []byte{0}
 
 // record is what a table's MQTT bridges know of each other.
 type record struct {
 	version  []byte // Random, and new with each change of sessions. Nil before the first.
 	sessions map[string]entry
 	seen     map[string]tern.Timestamp // When each session last had a bridge, unless that is long ago.
+
+	History   history `json:"subscriptions"`
+	hasLearnt bool    // History has more than is stored.
 }
 
 // entry describes one session.
@@ -30,15 +33,13 @@ type entry struct {
 	Broker  string  `json:"broker"`
 	Mapping string  `json:"mapping"`
 	Filters filters `json:"filters"`
-	// Granted has, by epoch, the filters of the last subscription that the broker has confirmed.
-	Granted map[string]filters `json:"granted_in,omitempty"`
-	// Widened has, by the ID of a subscription that added filters, those that the session had before. Its retained messages may come much later.
-	Widened map[int]filters `json:"widened,omitempty"`
 	// Former are all but Filters that the session may have had.
 	Former filters `json:"former,omitempty"`
 	// Epochs are by the broker's address, since sessions at several may have one name. Each is random, and
 	// new whenever the broker begins the session anew. What is kept for the session goes by it.
 	Epochs map[string]string `json:"epochs"`
+	// Continues has, for an epoch that was resumed at a new address, the namesakes' epochs. It is one of those sessions, and nothing says which.
+	Continues map[string][]string `json:"continues,omitempty"`
 	// Holder is random. A bridge changes it after each connection to the broker, before it writes any message of that.
 	Holder string `json:"holder"`
 	// Turn, unless it is empty, is random, and says that the session's peers are to wait.
@@ -47,56 +48,24 @@ type entry struct {
 	Wants string `json:"wants,omitempty"`
 }
 
-// overlaps reports whether two sessions may get one message, and make the same row of it.
-// Their brokers play no part, since one may have many addresses.
-func (e entry) overlaps(other entry) bool {
-	return e.Mapping == other.Mapping && slices.ContainsFunc(other.allFilters(), e.allFilters().match)
-}
-
-// allFilters has those of the namesakes at all brokers.
-func (e entry) allFilters() filters {
-	return slices.Concat(slices.AppendSeq([]filters{e.Filters}, maps.Values(e.Granted))...)
-}
-
-// filtersIn returns those of one epoch. Filters are the last holder's, and may not have been granted yet.
-func (e entry) filtersIn(epoch string) filters {
-	if granted := e.Granted[epoch]; len(granted) > 0 && epoch != e.Epochs[e.Broker] {
-		return granted
-	}
-	return e.Filters
-}
-
-// epochsWith returns the epochs once a bridge has connected at an address. It has a new one if the broker has begun the session anew.
-// A session that is resumed at a new address is taken to be the last holder's.
-func (e entry) epochsWith(broker, begun string) map[string]string {
-	epoch := cmp.Or(begun, e.Epochs[broker], e.Epochs[e.Broker], newEpoch())
-	epochs := map[string]string{broker: epoch}
-	for other, its := range e.Epochs {
-		if epochs[other] = its; its == e.Epochs[broker] {
-			epochs[other] = epoch
+// following returns the entry with its epochs, as it replaces another. Begun is a new one if the broker has begun the session anew.
+func (e entry) following(old entry, begun string) entry {
+	epoch := cmp.Or(begun, old.Epochs[e.Broker])
+	e.Continues = maps.Collect(maps.All(old.Continues))
+	if known := slices.Compact(slices.Sorted(maps.Values(old.Epochs))); epoch == "" && len(known) == 1 {
+		epoch = known[0]
+	} else if epoch == "" {
+		if epoch = newEpoch(); len(known) > 0 {
+			e.Continues[epoch] = known
 		}
 	}
-	return epochs
-}
-
-// grantedWith returns Granted with other filters for one epoch, and without the epochs that have ended.
-func (e entry) grantedWith(epoch string, its filters) map[string]filters {
-	granted := map[string]filters{}
-	for _, other := range e.Epochs {
-		granted[other] = e.Granted[other]
-	}
-	granted[epoch] = its
-	return granted
-}
-
-// grantedAt returns the filters that an entry's broker has granted to any session of its mapping.
-func (r *record) grantedAt(own entry) (all filters) {
-	for _, e := range r.sessions {
-		if e.Mapping == own.Mapping {
-			all = append(all, e.Granted[e.Epochs[own.Broker]]...)
+	e.Epochs = map[string]string{e.Broker: epoch}
+	for other, its := range old.Epochs {
+		if e.Epochs[other] = its; its == old.Epochs[e.Broker] {
+			e.Epochs[other] = epoch
 		}
 	}
-	return all
+	return e
 }
 
 // isHeldElsewhere reports whether the holder seems to be a namesake at another broker: it has another address, and another epoch.
@@ -105,7 +74,7 @@ func (e entry) isHeldElsewhere(broker string) bool { return e.Epochs[e.Broker] !
 // newEpoch has 60 random bits.
 func newEpoch() string { return rand.Text()[:12] }
 
-// read waits while the cluster is down.
+// read waits while the cluster is down. It fails if the bridge has been cut off from that, or from its broker, for too long.
 func (s *Session) read(ctx context.Context) (*record, error) {
 	var row tern.Row
 	err := s.bridge.persist(ctx, func() (err error) {
@@ -122,6 +91,10 @@ func (s *Session) read(ctx context.Context) (*record, error) {
 			r.seen[name] = c.Timestamp
 		case name == string(versionColumn):
 			r.version = c.Value
+		case name == string(historyColumn):
+			if err := json.Unmarshal(c.Value, r); err != nil {
+				return nil, fmt.Errorf("table %s has a bad record of subscriptions: %w", s.table, err)
+			}
 		default:
 			var e entry
 			if err := json.Unmarshal(c.Value, &e); err != nil {
@@ -129,6 +102,12 @@ func (s *Session) read(ctx context.Context) (*record, error) {
 			}
 			r.sessions[name] = e
 		}
+	}
+	r.learn()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.claimed != nil && s.begun == "" {
+		return r, s.checkAbsence(r)
 	}
 	return r, nil
 }
@@ -178,6 +157,13 @@ func (s *Session) store(ctx context.Context, read *record, changed map[string]en
 			return false, err
 		}
 		puts = append(puts, tern.Put(wire.SessionFamily, []byte(name), 0, text))
+	}
+	if read.hasLearnt {
+		text, err := json.Marshal(read)
+		if err != nil {
+			return false, err
+		}
+		puts = append(puts, tern.Put(wire.SessionFamily, historyColumn, 0, text))
 	}
 	table, version := s.bridge.Client.Table(s.table), tern.Column(wire.SessionFamily, versionColumn)
 	if read.version == nil {

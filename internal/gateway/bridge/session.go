@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/terntables/tern"
@@ -33,6 +32,7 @@ var ErrReplaced = errors.New("another bridge has taken over the session: if both
 type Connection interface {
 	// Answers reports whether the broker still had the connection at some time after the call began.
 	Answers(context.Context) bool
+	HasEnded() bool
 	Close() error
 }
 
@@ -40,8 +40,6 @@ type Connection interface {
 // never hear of it. So each bridge claims the session in the cluster too, where the loser must look before it writes.
 type Session struct {
 	Name string
-	// Widening, unless it is zero, is the ID for the subscription by which the bridge gives an old session new filters.
-	Widening int
 
 	bridge *Bridge
 	table  string
@@ -59,7 +57,7 @@ type Session struct {
 	begun            string     // The epoch for the next claim, if the broker has begun the session anew.
 	turn             turn       // That of the round under way.
 	tenure, dialled  *Tenure    // The present one, and that of the latest attempt to connect.
-	inherited        filters    // That the broker had granted other sessions when this one first began.
+	history          history    // See historyFor. As of the last claim.
 	opening          []string   // The peers' holders when it last began. Nil once the session is past its first messages.
 
 	// Only rounds use these.
@@ -91,7 +89,6 @@ func (b *Bridge) OpenSession(ctx context.Context, broker, name string, chosen bo
 	}
 	s.own.Filters = slices.Compact(slices.Sorted(slices.Values(s.own.Filters)))
 	s.own.Former = slices.DeleteFunc(slices.Concat(old.Former, old.Filters), func(f string) bool { return slices.Contains(s.own.Filters, f) })
-	s.noteWidening(old)
 	if b.session = s; old.Holder == "" {
 		err = s.findAbandoned(ctx, r, chosen)
 	} else {
@@ -108,7 +105,7 @@ func (s *Session) findAbandoned(ctx context.Context, before *record, chosen bool
 	})
 	for _, name := range slices.Sorted(maps.Keys(before.sessions)) {
 		e := before.sessions[name]
-		if chosen || e.Mapping != s.own.Mapping || e.Epochs[s.own.Broker] == "" && !e.overlaps(s.own) || slices.Equal(e.Filters, s.own.Filters) {
+		if chosen || e.Mapping != s.own.Mapping || e.Epochs[s.own.Broker] == "" && !before.overlaps(name, s.own) || slices.Equal(e.Filters, s.own.Filters) {
 			continue
 		}
 		if now, err := later(); err != nil {
@@ -129,8 +126,8 @@ func (s *Session) findAbandoned(ctx context.Context, before *record, chosen bool
 
 // checkAbsence fails if the session's peers have run for so long without it that their notes for it have expired, or soon will.
 func (s *Session) checkAbsence(r *record) error {
-	for name, e := range r.sessions {
-		if name != s.Name && e.overlaps(s.own) && r.seen[name].Time().Sub(r.seen[s.Name].Time()) > wire.RecentFor-catchUpTime {
+	for name := range r.sessions {
+		if name != s.Name && r.overlaps(name, s.own) && r.seen[name].Time().Sub(r.seen[s.Name].Time()) > wire.RecentFor-catchUpTime {
 			return fmt.Errorf("session %s has been away for too long to know what %s has written meanwhile, so its queue would undo later deletes and puts.\n"+
 				"If %[2]s has had all its messages, remove the session at the broker: mosquitto_sub -i %[1]s -t none -E\n"+
 				"To write them all again: tern delete %[3]s sessions session:%[1]s", s.Name, name, s.table)
@@ -150,30 +147,14 @@ func (s *Session) MayTakeUp(resumed bool) error {
 // FormerFilters returns those that the session may still have at the broker, and must lose.
 func (s *Session) FormerFilters() []string { return s.own.Former }
 
-// noteWidening prepares to tell the retained messages of new filters from those that the session has had.
-func (s *Session) noteWidening(old entry) {
-	const maxSubscriptionID = 1<<28 - 1 // The protocol's.
-	s.own.Widened = maps.Collect(maps.All(old.Widened))
-	had := old.Granted[old.Epochs[s.own.Broker]]
-	if len(had) > 0 && slices.ContainsFunc(s.own.Filters, func(f string) bool { return !slices.Contains(had, f) }) {
-		s.Widening = int(1 + xxhash.Sum64String(strings.Join(had, "\x00"))%maxSubscriptionID)
-		s.own.Widened[s.Widening] = had
-	}
-}
-
-// HadBefore reports whether the session was subscribed to a topic before the subscription with an ID.
-func (s *Session) HadBefore(subscription int, topic string) bool {
-	return s.own.Widened[subscription].match(topic)
-}
-
-// followsAnother reports whether an earlier session was subscribed to a topic when this one, which may be nil, began.
-func (s *Session) followsAnother(topic string) bool {
+// hadBefore reports whether a retained message may have been written under an earlier subscription. The session may be nil.
+func (s *Session) hadBefore(topic string) bool {
 	if s == nil {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.inherited.match(topic)
+	return s.history.hadBefore(s.peers.own, topic)
 }
 
 // Tenure returns that of the latest connection's messages.
@@ -192,22 +173,11 @@ func (s *Session) startOver(holder string) {
 	s.tenure, s.holder, s.claimed = new(Tenure), holder, s.current
 }
 
-// Granted notes that the broker has confirmed the filters. If that fails, a later bridge only takes more retained messages.
+// Granted is for when the broker has confirmed the filters. If it cannot tell the peers of a new epoch, the next round does.
 func (s *Session) Granted(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, signEvery)
 	defer cancel()
-	if s.claim(ctx) != nil { // That may change the epoch.
-		return
-	}
-	_ = s.update(ctx, func(r *record) (map[string]entry, error) {
-		e := r.sessions[s.Name]
-		epoch := e.Epochs[s.own.Broker]
-		if slices.Equal(e.Granted[epoch], s.own.Filters) || !e.isHeldElsewhere(s.own.Broker) && !slices.Equal(e.Filters, s.own.Filters) {
-			return nil, nil
-		}
-		e.Granted = e.grantedWith(epoch, s.own.Filters)
-		return map[string]entry{s.Name: e}, nil
-	})
+	_ = s.claim(ctx)
 }
 
 func (s *Session) connections() (current, claimed Connection) {
@@ -273,19 +243,17 @@ func (s *Session) claim(ctx context.Context) error {
 	s.mu.Unlock()
 	holder, before, after := rand.Text(), new(record), new(record)
 	err := s.update(ctx, func(r *record) (map[string]entry, error) {
-		old, e := r.sessions[s.Name], s.own
+		old := r.sessions[s.Name]
 		if after = r; old.Holder == holder {
 			return nil, nil
 		} else if old.Holder != s.holder {
 			return nil, ErrReplaced
 		}
-		e.Holder, e.Epochs, e.Granted = holder, old.epochsWith(e.Broker, begun), old.Granted
-		epoch := e.Epochs[e.Broker]
-		e.Granted = e.grantedWith(epoch, slices.DeleteFunc(old.Granted[epoch], func(f string) bool { return !slices.Contains(e.Filters, f) }))
-		e.Widened = maps.Clone(e.Widened)
-		maps.Copy(e.Widened, old.Widened) // A namesake may have added some.
-		before.sessions = maps.Clone(r.sessions)
+		e := s.own.following(old, begun)
+		e.Holder = holder
+		before.sessions, before.History = maps.Clone(r.sessions), r.History
 		r.sessions[s.Name] = e
+		r.learn()
 		return map[string]entry{s.Name: e}, nil
 	})
 	if e := after.sessions[s.Name]; errors.Is(err, ErrReplaced) && !first && e.isHeldElsewhere(s.own.Broker) {
@@ -299,10 +267,7 @@ func (s *Session) claim(ctx context.Context) error {
 	if s.holder, s.claimed, s.peers, s.opening = holder, current, s.peersIn(after), nil; begun != "" {
 		s.opening = s.peersHolders(before)
 	}
-	// Not if the broker has lost the session. It has then lost what it retained too, and any such message is new.
-	if begun != "" && before.sessions[s.Name].Epochs[s.own.Broker] == "" {
-		s.inherited = before.grantedAt(s.own)
-	}
+	s.history = after.historyFor(after.sessions[s.Name])
 	if s.begun == begun {
 		s.begun = ""
 	}
@@ -345,7 +310,7 @@ func (s *Session) Confirm(ctx context.Context) error {
 	return err
 }
 
-// Keep says in the record that the bridge runs, until ctx ends or the bridge must. It returns why.
+// Keep says in the record that the bridge is connected, until ctx ends or the bridge must. It returns why.
 func (s *Session) Keep(ctx context.Context) (err error) {
 	for err == nil && backoff.Sleep(ctx, signEvery) == nil {
 		if _, claimed := s.connections(); claimed == nil {
@@ -354,7 +319,7 @@ func (s *Session) Keep(ctx context.Context) (err error) {
 		if err = s.claim(ctx); err == nil {
 			_, err = s.check(ctx)
 		}
-		if err == nil {
+		if current, _ := s.connections(); err == nil && !current.HasEnded() {
 			_ = s.bridge.Client.Table(s.table).Apply(ctx, recordKey, s.sign()) // The next makes up for it.
 		}
 	}

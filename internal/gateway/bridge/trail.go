@@ -51,8 +51,10 @@ func (m *Message) footprint() uint64 {
 func (s *Session) trailPrefix() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return "trail/" + s.peers.own + "/"
+	return trailOf(s.peers.own)
 }
+
+func trailOf(epoch string) string { return "trail/" + epoch + "/" }
 
 // recall finds the messages at the start of a connection that the session, which may be nil, has had before. If the broker says so
 // too, they are passed over. Otherwise they are set aside, since a device could have sent one again and the broker used its old number.
@@ -76,8 +78,13 @@ func (s *Session) recall(ctx context.Context, r round) error {
 	for m := range r.slots {
 		had[m.message().footprint()] = false
 	}
-	if err := s.bridge.persist(ctx, func() error { return s.search(ctx, had) }); err != nil {
-		return fmt.Errorf("reading table %s: %w", s.table, err)
+	s.mu.Lock()
+	epochs := s.peers.epochs()
+	s.mu.Unlock()
+	for _, epoch := range epochs {
+		if err := s.bridge.persist(ctx, func() error { return s.search(ctx, epoch, had) }); err != nil {
+			return fmt.Errorf("reading table %s: %w", s.table, err)
+		}
 	}
 	for slot := range r.slots {
 		m := slot.message()
@@ -94,9 +101,9 @@ func (s *Session) recall(ctx context.Context, r round) error {
 	return nil
 }
 
-// search sets those footprints to true that are on the trail.
-func (s *Session) search(ctx context.Context, had map[uint64]bool) error {
-	rest := keys.Prefix([]byte(s.trailPrefix()))
+// search sets those footprints to true that are on an epoch's trail.
+func (s *Session) search(ctx context.Context, epoch string, had map[uint64]bool) error {
+	rest := keys.Prefix([]byte(trailOf(epoch)))
 	if bytes.HasPrefix(s.trail.found, rest.Start) {
 		rest.Start = s.trail.found
 	}

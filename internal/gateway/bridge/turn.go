@@ -18,9 +18,15 @@ const leastPatience = time.Second
 
 // peers are the other sessions that may get a session's messages, as its standby does.
 type peers struct {
-	own    string             // The session's epoch.
-	others map[string]filters // By their epochs.
+	own       string             // The session's epoch.
+	others    map[string]filters // By their epochs.
+	continued []string           // See entry.Continues.
+	// mayHaveNotes outlasts the others, since their notes do.
+	mayHaveNotes bool
 }
+
+// epochs returns those that the session may have had, and then its own.
+func (p peers) epochs() []string { return append(slices.Clip(p.continued), p.own) }
 
 func (p peers) equal(q peers) bool {
 	return p.own == q.own && maps.EqualFunc(p.others, q.others, slices.Equal)
@@ -34,12 +40,22 @@ type turn struct {
 }
 
 func (s *Session) peersIn(r *record) peers {
-	found := peers{r.sessions[s.Name].Epochs[s.own.Broker], map[string]filters{}}
-	for name, e := range r.sessions {
-		if _, recent := r.seen[name]; recent && name != s.Name && e.overlaps(s.own) {
-			for _, epoch := range e.Epochs { // Of several, one at this very broker is the one.
-				epoch = cmp.Or(e.Epochs[s.own.Broker], epoch)
-				found.others[epoch] = e.filtersIn(epoch)
+	own := r.sessions[s.Name]
+	found := peers{own: own.Epochs[s.own.Broker], others: map[string]filters{}}
+	found.continued = own.Continues[found.own]
+	for name := range r.seen {
+		if name == s.Name {
+			continue
+		}
+		e, exists := r.sessions[name]
+		found.mayHaveNotes = found.mayHaveNotes || !exists ||
+			slices.ContainsFunc(r.History, func(its subscription) bool { return its.Name == name && its.overlaps(s.own) })
+		here := r.History.latest(e.Epochs[s.own.Broker])
+		for _, epoch := range e.Epochs { // Of several, one at this very address is the one, unless it has gone on elsewhere with other flags.
+			its := r.History.latest(epoch)
+			moved := slices.Contains(e.Continues[epoch], here.Epoch) && !its.asksAs(here)
+			if (here.Epoch == "" || here.Epoch == epoch || moved) && its.overlaps(s.own) {
+				found.others[epoch] = its.Filters
 			}
 		}
 	}
@@ -49,7 +65,7 @@ func (s *Session) peersIn(r *record) peers {
 // peersHolders changes whenever a peer connects to its broker.
 func (s *Session) peersHolders(r *record) (holders []string) {
 	for name, e := range r.sessions {
-		if name != s.Name && e.overlaps(s.own) {
+		if name != s.Name && r.overlaps(name, s.own) {
 			holders = append(holders, e.Holder)
 		}
 	}
@@ -61,7 +77,7 @@ func (s *Session) peersHolders(r *record) (holders []string) {
 func (s *Session) opensAfterBacklog() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.opening != nil && !slices.Equal(s.opening, s.turn.holders)
+	return s.opening != nil && s.turn.id != "" && !slices.Equal(s.opening, s.turn.holders)
 }
 
 func (s *Session) endOpening() {
@@ -145,7 +161,7 @@ func (w *waiter) advance(r *record) (map[string]entry, error) {
 		if ahead == "" && name != w.Name && (!inLine || !w.met[e.Wants].IsZero()) {
 			ahead = e.Wants
 		}
-		if ahead == "" || !e.overlaps(w.own) && name != w.Name {
+		if ahead == "" || !r.overlaps(name, w.own) && name != w.Name {
 			continue
 		}
 		w.met[ahead] = cmp.Or(w.met[ahead], time.Now())

@@ -15,7 +15,7 @@ const (
 	// The columns of a table are learnt from sampledRows at each of its ends, and sampledColumns of each.
 	sampledRows    = 100
 	sampledColumns = 1000
-	// sampleTimeout keeps a tablet that is not served from holding up the writes to others.
+	// sampleTimeout keeps a tablet that is not served from holding up an import's writes to others.
 	sampleTimeout = 5 * time.Second
 )
 
@@ -40,9 +40,16 @@ type columns map[string][]string
 
 // CompareWith has the mapping refuse a field whose column a family of the table has only in another case, unless SetCase has settled that.
 // It must come before the first record, at which it reads the table. If that fails, as with a token that may only write, rows with capitals have a note.
-func (m *Mapping) CompareWith(ctx context.Context, table *tern.Table, family string) {
+// The read is made through persist, which may repeat it.
+func (m *Mapping) CompareWith(ctx context.Context, table *tern.Table, family string, persist func(read func() error) error) {
 	if m.spellings.sample = nil; m.spellings.chosen == ByFormat {
-		m.spellings.sample = sync.OnceValues(func() (columns, error) { return sampleColumns(ctx, table, family) })
+		m.spellings.sample = sync.OnceValues(func() (found columns, err error) {
+			err = persist(func() (err error) {
+				found, err = sampleColumns(ctx, table, family)
+				return err
+			})
+			return found, err
+		})
 	}
 }
 

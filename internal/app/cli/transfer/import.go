@@ -277,7 +277,7 @@ func (im *Import) prepare(ctx context.Context, text *cutter, timestamp tern.Time
 	if err != nil {
 		return nil, blank, err
 	}
-	blank.mapping.CompareWith(ctx, im.Client.Table(im.Table), family.Name)
+	blank.mapping.CompareWith(ctx, im.Client.Table(im.Table), family.Name, func(read func() error) error { return read() })
 	parse, err := im.readingsParser(text, blank.families.Find([]byte(family.Name)))
 	return parse, blank, err
 }

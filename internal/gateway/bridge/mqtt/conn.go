@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -39,9 +40,7 @@ type conn struct {
 	net.Conn
 	in        *bufio.Reader
 	pingEvery time.Duration
-	// widening, unless it is zero, identifies the subscription by which the connection has given an old session new filters.
-	widening int
-	numbers  numbering
+	numbers   numbering
 
 	pings, pongs atomic.Int64
 	ended        atomic.Bool
@@ -88,6 +87,9 @@ func (c *conn) Answers(ctx context.Context) bool {
 	return true
 }
 
+// HasEnded implements [bridge.Connection].
+func (c *conn) HasEnded() bool { return c.ended.Load() }
+
 // write may be called by any goroutine. A failure ends the connection, which its reader then reports.
 func (c *conn) write(packets []byte) {
 	if _, err := c.Write(packets); err != nil {
@@ -114,18 +116,22 @@ func (c *conn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// serve makes a connection, and returns why it ended.
-func (s *Source) serve(ctx context.Context) error {
+func (s *Source) dial(ctx context.Context) (net.Conn, error) {
+	dialer := &net.Dialer{Timeout: connectTimeout}
+	if s.TLS != nil {
+		return (&tls.Dialer{NetDialer: dialer, Config: s.TLS}).DialContext(ctx, "tcp", s.Addr)
+	}
+	return dialer.DialContext(ctx, "tcp", s.Addr)
+}
+
+// serve makes a connection, and returns why it ended. It is wary if the last was cut short.
+func (s *Source) serve(ctx context.Context, wary bool) error {
 	if s.Session != nil {
 		if err := s.inCluster(func() error { return s.BeforeConnecting(ctx) }); err != nil {
 			return lasting{err}
 		}
 	}
-	dial := (&net.Dialer{Timeout: connectTimeout}).DialContext
-	if s.TLS != nil {
-		dial = (&tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: s.TLS}).DialContext
-	}
-	raw, err := dial(ctx, "tcp", s.Addr)
+	raw, err := s.dial(ctx)
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		return lasting{fmt.Errorf("%w: --broker-ca names its authority", err)}
 	} else if err != nil {
@@ -155,12 +161,34 @@ func (s *Source) serve(ctx context.Context) error {
 	} else if s.Session != nil {
 		s.Log.Info("connected to the MQTT broker", "client_id", s.Name, "new_session", !resumed)
 	}
-	began := time.Now()
+	began, linkHeld := time.Now(), func() bool { return true }
+	if wary {
+		linkHeld = s.watchLink(pinging)
+	}
 	err = s.read(ctx, c, resumed)
-	if _, hopeless := errors.AsType[lasting](err); !hopeless && resumed && time.Since(began) < briefly {
+	if _, hopeless := errors.AsType[lasting](err); !hopeless && resumed && time.Since(began) < briefly && linkHeld() {
 		return cutShort{err}
 	}
 	return err
+}
+
+// watchLink opens a second connection, which asks for no session. So a rival leaves it alone, and a failure of the link or the broker does not.
+func (s *Source) watchLink(ctx context.Context) (held func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, briefly+reconnectAfter)
+	witness, err := s.dial(ctx)
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = witness.Close() })
+	}
+	return func() bool {
+		defer cancel()
+		if err != nil {
+			return false
+		}
+		_ = witness.SetDeadline(time.Now().Add(reconnectAfter))
+		_, _ = witness.Write([]byte{packets.CONNECT << 4}) // A router that has forgotten it says so only now. The read reports any failure.
+		_, err := witness.Read(make([]byte, 1))
+		return errors.Is(err, os.ErrDeadlineExceeded)
+	}
 }
 
 // greet asks the broker for the session.
@@ -196,9 +224,6 @@ func (s *Source) greet(c *conn) (resumed bool, _ error) {
 	if kept := answer.Properties.SessionExpiryInterval; kept != nil && *kept != math.MaxUint32 && s.Session != nil {
 		s.Log.Warn("the broker drops the messages of a bridge that is away for long", "after", time.Duration(*kept)*time.Second)
 	}
-	if ids := answer.Properties.SubIDAvailable; answer.SessionPresent && s.Session != nil && (ids == nil || *ids == 1) && !s.wasSubscribed {
-		c.widening = s.Widening
-	}
 	return answer.SessionPresent, nil
 }
 
@@ -221,9 +246,6 @@ func (s *Source) takeUp(ctx context.Context, c *conn, resumed bool) error {
 // subscribe adds the filters before it removes the former ones, so that no message falls between them.
 func (s *Source) subscribe(c *conn) {
 	subscribe := &packets.Subscribe{PacketID: 1, Properties: new(packets.Properties)}
-	if c.widening != 0 {
-		subscribe.Properties.SubscriptionIdentifier = &c.widening
-	}
 	for _, filter := range s.Filters {
 		subscribe.Subscriptions = append(subscribe.Subscriptions, packets.SubOptions{Topic: filter, QoS: 1, RetainHandling: retainedOnce})
 	}
@@ -231,12 +253,6 @@ func (s *Source) subscribe(c *conn) {
 	if s.Session != nil && len(s.FormerFilters()) > 0 {
 		c.send(&packets.Unsubscribe{PacketID: 2, Topics: s.FormerFilters()})
 	}
-}
-
-// isRepeat reports whether a message is retained, and comes for a new filter though the session has had it under an old one.
-func (s *Source) isRepeat(p *packets.Publish) bool {
-	id := p.Properties.SubscriptionIdentifier
-	return p.Retain && id != nil && s.Session != nil && s.HadBefore(*id, p.Topic)
 }
 
 // read makes a batch of what arrives together.
@@ -257,11 +273,9 @@ func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 		switch p := packet.Content.(type) {
 		case *packets.Publish:
 			s.noteSubscribed() // Those that were queued come before the answer to the subscription.
-			if !s.isRepeat(p) {
-				m := bridge.Message{Topic: p.Topic, Value: p.Payload, Retained: p.Retain, Filtered: true, Tenure: tenure}
-				m.Delivery = bridge.Delivery{PacketID: c.numbers.distinct(p.PacketID), Resent: p.Duplicate, Resumes: resumed}
-				messages, size, resumed = append(messages, m), size+len(p.Payload), false
-			}
+			m := bridge.Message{Topic: p.Topic, Value: p.Payload, Retained: p.Retain, Filtered: true, Tenure: tenure}
+			m.Delivery = bridge.Delivery{PacketID: c.numbers.distinct(p.PacketID), Resent: p.Duplicate, Resumes: resumed}
+			messages, size, resumed = append(messages, m), size+len(p.Payload), false
 			if p.QoS == 1 {
 				acks = binary.BigEndian.AppendUint16(append(acks, packets.PUBACK<<4, 2), p.PacketID)
 			} else if err := s.checkQoS(p); err != nil {

@@ -25,7 +25,7 @@ import (
 const (
 	reconnectAfter = 500 * time.Millisecond
 	// A rival that writes to another table is in no record of this bridge's, and mosquitto names no reason when it closes a connection.
-	// So a bridge gives way once it has resumed its session maxCutShort times in a row, and kept it only briefly.
+	// So a bridge gives way once it has resumed its session maxCutShort times in a row, and kept it only briefly though the link held.
 	briefly     = 4 * reconnectAfter
 	maxCutShort = 5
 	// closeGrace is for the broker to take the last acknowledgements.
@@ -104,7 +104,7 @@ func (s *Source) inCluster(call func() error) error {
 func (s *Source) stayConnected(ctx context.Context) {
 	defer close(s.done)
 	for inARow := 0; ctx.Err() == nil; {
-		s.err = s.serve(ctx)
+		s.err = s.serve(ctx, inARow > 0)
 		if s.up.Store(false); ctx.Err() != nil {
 			break
 		}
@@ -118,7 +118,9 @@ func (s *Source) stayConnected(ctx context.Context) {
 			return
 		}
 		s.errorLog.Do(func() { s.Log.Warn("waiting for the MQTT broker", "addr", s.Addr, "err", s.err) })
-		_ = backoff.Sleep(ctx, reconnectAfter)
+		if inARow < 2 { // Otherwise watchLink has waited as long.
+			_ = backoff.Sleep(ctx, reconnectAfter)
+		}
 	}
 	if s.err = context.Cause(ctx); !errors.Is(s.err, context.Canceled) {
 		s.lastFailure.Store(new(s.err))

@@ -1,0 +1,100 @@
+package bridge
+
+import (
+	"maps"
+	"slices"
+)
+
+// subscription is what one session at one broker has asked for, from some time on.
+type subscription struct {
+	Name    string  `json:"name"`
+	Broker  string  `json:"broker"`
+	Epoch   string  `json:"epoch"`
+	Mapping string  `json:"mapping"`
+	Filters filters `json:"filters"`
+	// Added are those of Filters that the session did not have until then. The broker sends their retained messages.
+	Added filters `json:"added,omitempty"`
+}
+
+// overlaps reports whether two sessions may get one message, and make the same row of it.
+// Their brokers play no part, since one may have many addresses.
+func (s subscription) overlaps(e entry) bool {
+	return s.Mapping == e.Mapping && slices.ContainsFunc(e.Filters, s.Filters.match)
+}
+
+func (s subscription) asksAs(other subscription) bool {
+	return s.Mapping == other.Mapping && slices.Equal(s.Filters, other.Filters)
+}
+
+// history has the subscriptions of a table's sessions, oldest first. It outlasts the sessions, as their readings do.
+type history []subscription
+
+// latest returns the zero subscription for an epoch that has none.
+func (h history) latest(epoch string) subscription {
+	for _, s := range slices.Backward(h) {
+		if s.Epoch == epoch {
+			return s
+		}
+	}
+	return subscription{}
+}
+
+// with appends a subscription. Of those that differ only in their epochs, the first and the last say all.
+func (h history) with(s subscription) history {
+	s.Added = slices.Clone(s.Filters)
+	if last := h.latest(s.Epoch); last.Mapping == s.Mapping {
+		s.Added = slices.DeleteFunc(s.Added, func(f string) bool { return slices.Contains(last.Filters, f) })
+	}
+	var kept history
+	met := false
+	for _, old := range h {
+		same := old.Name == s.Name && old.Broker == s.Broker && old.asksAs(s) && slices.Equal(old.Added, s.Added)
+		if !same || !met {
+			kept = append(kept, old)
+		}
+		met = met || same
+	}
+	return append(kept, s)
+}
+
+// hadBefore reports whether a topic was subscribed to before the last subscription that added it to an epoch.
+func (h history) hadBefore(epoch, topic string) bool {
+	for i, s := range slices.Backward(h) {
+		if s.Epoch == epoch && s.Added.match(topic) {
+			return slices.ContainsFunc(h[:i], func(earlier subscription) bool { return earlier.Filters.match(topic) })
+		}
+	}
+	return true
+}
+
+// learn brings the history up to date with the entries. Each describes its last holder, and is the best guess for a namesake that has no history.
+func (r *record) learn() {
+	for _, name := range slices.Sorted(maps.Keys(r.sessions)) {
+		e := r.sessions[name]
+		for _, broker := range slices.Sorted(maps.Keys(e.Epochs)) {
+			s := subscription{Name: name, Broker: broker, Epoch: e.Epochs[broker], Mapping: e.Mapping, Filters: e.Filters}
+			if last := r.History.latest(s.Epoch); last.Epoch == "" || broker == e.Broker && !last.asksAs(s) {
+				r.History, r.hasLearnt = r.History.with(s), true
+			}
+		}
+	}
+}
+
+// historyFor returns the subscriptions that may have made the same rows as a session's last holder.
+// An address is another broker's only if a namesake has another session there.
+func (r *record) historyFor(e entry) history {
+	return slices.DeleteFunc(slices.Clone(r.History), func(s subscription) bool {
+		here, there := e.Epochs[e.Broker], e.Epochs[s.Broker]
+		return s.Mapping != e.Mapping || there != "" && there != here && !slices.Contains(e.Continues[here], there)
+	})
+}
+
+// overlaps reports whether a session of some name, at any broker, now overlaps an entry's.
+func (r *record) overlaps(name string, e entry) bool {
+	for _, epoch := range r.sessions[name].Epochs {
+		if r.History.latest(epoch).overlaps(e) {
+			return true
+		}
+	}
+	return false
+}
