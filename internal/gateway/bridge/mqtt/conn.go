@@ -11,7 +11,6 @@ import (
 	"io"
 	"math"
 	"net"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -187,7 +186,8 @@ func (s *Source) watchLink(ctx context.Context) (held func() bool) {
 		_ = witness.SetDeadline(time.Now().Add(reconnectAfter))
 		_, _ = witness.Write([]byte{packets.CONNECT << 4}) // A router that has forgotten it says so only now. The read reports any failure.
 		_, err := witness.Read(make([]byte, 1))
-		return errors.Is(err, os.ErrDeadlineExceeded)
+		failure, ok := errors.AsType[net.Error](err)
+		return ok && failure.Timeout()
 	}
 }
 
