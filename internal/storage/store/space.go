@@ -43,12 +43,13 @@ func (s space) free() int64 { return max(0, s.size-s.used) }
 // slack counts the log twice, since it is deleted only after it has been flushed.
 func (s space) slack() int64 { return s.free() - s.log }
 
+// rewrite is the room that it may take to free that of dropped rows: the rest of their file, which is up to four fifths of it.
+func (s space) rewrite() int64 { return s.largest / 5 * 4 }
+
 // full reports whether to ask for no more writes. A node that has done so waits for
 // a little more room than that, so as not to change its mind with each file.
-//
-// Dropped rows free their room only once the rest of their file has been rewritten, which is up to four fifths of it.
 func (s space) full(already bool) bool {
-	kept := max(s.reserve(), s.largest/5*4+s.reserve()/2)
+	kept := max(s.reserve(), s.rewrite()+s.reserve()/2)
 	if already {
 		kept += s.reserve() / 4
 	}
@@ -61,13 +62,19 @@ func (s space) logRoom() int64 {
 	return max(0, s.slack()+s.flushed-s.reserve()/8) / 2
 }
 
+// writeRoom is logRoom, less what a rewrite would need once those writes have been flushed. A node that has less
+// than a quarter of its reserve to spare for them is full, which is what stops them then.
+func (s space) writeRoom() int64 {
+	return min(s.logRoom(), max(s.slack()+s.flushed-s.rewrite()-s.reserve()/4, s.reserve()/4))
+}
+
 // exhausted reports whether not even a recovery could write. Clients cannot bring that about.
 func (s space) exhausted() bool { return s.free() < s.reserve()/16 }
 
 // maxWrite returns registry.Condition.MaxWrite, given what the others were last told.
-// It stays a little under logRoom, so that it need not change with every write.
+// It stays a little under writeRoom, so that it need not change with every write.
 func (s space) maxWrite(told int64) int64 {
-	room := max(s.logRoom(), 1)
+	room := max(s.writeRoom(), 1)
 	switch {
 	case room >= 2*ampleBytes, told == 0 && room >= ampleBytes:
 		return 0

@@ -65,3 +65,17 @@ func TestMaxWriteIsNeverMoreThanFitsAndSeldomChanges(t *testing.T) {
 		t.Errorf("it changed %d times", changes)
 	}
 }
+
+// B463. A node that is nearly full takes the largest write that it has offered, which is then flushed.
+func TestBugALargeWriteTakesTheRoomForARewrite(t *testing.T) {
+	for _, size := range []int64{64 << 20, 256 << 20, 2 << 30, 32 << 30} {
+		for _, largest := range []int64{size / 20, size / 8, size * 3 / 8} {
+			for s := (space{size: size, used: largest, largest: largest}); !s.full(false); s.used += size / 256 {
+				after := s
+				if after.used += s.maxWrite(0); !after.admits(storerpc.Routine, largest/5*4) {
+					t.Fatalf("%+v offers %d bytes, and could then not rewrite its largest file", s, s.maxWrite(0))
+				}
+			}
+		}
+	}
+}
