@@ -3,13 +3,14 @@ package store
 import (
 	"testing"
 
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/registry"
 )
 
-// B213. A cluster may be upgraded by replacing its machines, which have recorded no location.
-func TestANewFolderReplacesOneThatIsNotKnownToHaveBeenElsewhere(t *testing.T) {
+// B213, B461. Cluster version 5 recorded no location, and the rollout that upgrades it may have a wrong --dir.
+func TestBugAnyFolderReplacesOneWhosePlaceIsUnknown(t *testing.T) {
 	s := &store{Config: Config{Location: "/here"}}
-	for was, want := range map[string]bool{"/here": true, "": true, "/there": false} {
+	for was, want := range map[string]bool{"/here": true, "": false, "/there": false} {
 		if err := s.checkReplaces(registry.Store{Disk: "old", Location: was}); (err == nil) != want {
 			t.Errorf("after a folder in %q: %v", was, err)
 		}
@@ -25,5 +26,13 @@ func TestBugAWrongDiskReplacesOneThatIsStillAttached(t *testing.T) {
 				t.Errorf("after %+v: %v", before, err)
 			}
 		}
+	}
+}
+
+// B466. The right disk is whole, but detached or out of a container's sight, and an empty one is mounted in its place.
+func TestBugAWrongDiskReplacesOneThatIsOutOfSight(t *testing.T) {
+	s := &store{Config: Config{Location: "/here", FileSystem: "wrong", Attached: func(fileSystem string) bool { return fileSystem == "wrong" }}}
+	if s.checkReplaces(registry.Store{Disk: "old", Location: "/here", FileSystem: "right"}) == nil {
+		testkit.KnownBug(t, 466)("the wrong disk is taken for a replacement")
 	}
 }
