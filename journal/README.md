@@ -882,3 +882,10 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2484](2484-b484-outage-ends-the-check-of-case.md) B484: an outage ended a bridge's check of case
 - [2487](2487-b487-cut-off-standby.md) B487: a standby that was cut off for 7 days wrote its queue
 - [2486](2486-b486-noted-twice.md) B486: a message that was noted twice left a letter
+- [2460](2460-b460-an-unrolled-log-ignores-an-unmounted-disk.md) B460: a log that could not roll ignores an unmounted disk
+- [2461](2461-b461-an-upgrade-to-wrong-folders.md) B461: an upgrade to wrong folders was confirmed
+- [2462](2462-b462-a-hung-witness-stalled-rolls.md) B462: a witness whose disk hung stalled rolls
+- [2463](2463-b463-a-large-write-took-the-room-for-drops.md) B463: a large write took the room for a rewrite
+- [2464](2464-b464-a-segment-that-only-two-nodes-can-know-of.md) B464: a segment that only two nodes can know of is lost
+- [2465](2465-b465-two-disks-that-undo-a-write-are-believed.md) B465: two disks that undo a write are believed
+- [2466](2466-b466-a-wrong-disk-replaces-one-out-of-sight.md) B466: a wrong disk replaces one that is out of sight

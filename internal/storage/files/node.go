@@ -176,22 +176,32 @@ func (n *Node) CutOff() (_ time.Duration, missed bool) {
 // AskPeers has some other storage nodes call the node. It reports whether two of them have missed it and none
 // has reached it, which CutOff then counts.
 func (n *Node) AskPeers(ctx context.Context, peers []*Node) (missed bool) {
+	missed, reached := n.askPeers(ctx, peers, false)
+	if missed || reached {
+		n.cutOff.note(missed)
+	}
+	return missed
+}
+
+// FailsProbesOf reports whether two other storage nodes find that the node is out of reach or its disk takes no write, and none finds otherwise.
+func (n *Node) FailsProbesOf(ctx context.Context, peers []*Node) bool {
+	missed, _ := n.askPeers(ctx, peers, true)
+	return missed
+}
+
+func (n *Node) askPeers(ctx context.Context, peers []*Node, probe bool) (missed, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, askPeersTimeout)
 	defer cancel()
 	var reached, misses atomic.Int32
 	parallel.Each(registry.Copies, peers, func(_ int, peer *Node) {
-		reply, err := storerpc.Reach.Call(ctx, n.client.pool, peer.Addr, &storerpc.ReachRequest{To: peer.To, Other: n.Node})
+		reply, err := storerpc.Reach.Call(ctx, n.client.pool, peer.Addr, &storerpc.ReachRequest{To: peer.To, Other: n.Node, Probe: probe})
 		if err == nil && reply.Answered {
 			reached.Add(1)
 		} else if err == nil {
 			misses.Add(1)
 		}
 	})
-	missed = reached.Load() == 0 && misses.Load() >= registry.Quorum
-	if missed || reached.Load() > 0 {
-		n.cutOff.note(missed)
-	}
-	return missed
+	return reached.Load() == 0 && misses.Load() >= registry.Quorum, reached.Load() > 0
 }
 
 // Excused reports whether the node is to be left out of new writes, if two others

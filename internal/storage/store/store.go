@@ -352,7 +352,12 @@ func (s *store) server() *rpc.Server {
 func (s *store) reach(ctx context.Context, request *storerpc.ReachRequest) (*storerpc.ReachReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, err := storerpc.Usage.Call(ctx, s.Pool, request.Other.Addr, &request.Other.To)
+	var err error
+	if request.Probe {
+		_, err = storerpc.Probe.Call(ctx, s.Pool, request.Other.Addr, &request.Other.To)
+	} else {
+		_, err = storerpc.Usage.Call(ctx, s.Pool, request.Other.Addr, &request.Other.To)
+	}
 	return &storerpc.ReachReply{Answered: err == nil}, nil
 }
 

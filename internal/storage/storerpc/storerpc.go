@@ -236,6 +236,8 @@ const PartEntries = 1 << 18
 type ReachRequest struct {
 	To
 	Other Node
+	// Probe says that only an answer to Probe counts. Cluster version 5 ignores it.
+	Probe bool `cbor:",omitempty"`
 }
 
 // ReachReply says how that went.

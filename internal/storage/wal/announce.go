@@ -24,7 +24,7 @@ const standInsEach = 3
 // the one that does not. Writes go on meanwhile, if the old segment has its witnesses.
 //
 // It first asks the two segments' nodes, and then all that could stand in for them, also by way of the holders.
-// It goes on without them only if too few run, or neither holder reaches them. Otherwise the writer gives up in the end.
+// It goes on without them only if too few run, or neither holder reaches their disks. Otherwise the writer gives up in the end.
 func (w *Writer) announceRoll(old, next *activeSegment, holders []*files.Node, stamp timeline.Position) {
 	pair := holders[:leftOut]
 	near := slices.DeleteFunc(slices.Clone(w.config.Files.View().Nodes), func(n *files.Node) bool {
@@ -36,18 +36,42 @@ func (w *Writer) announceRoll(old, next *activeSegment, holders []*files.Node, s
 	}
 	for {
 		standIns := standInWitnesses(w.config.Files.View(), holders)
-		nodes := append(slices.DeleteFunc(slices.Clone(near), func(n *files.Node) bool { return among(standIns, n) }), standIns...)
-		if !wouldCover(standIns, holders) || retry.Wait(w.ctx) != nil || w.tellOfRoll(nodes, pair, holders, stamp, longestWitnessTimeout) {
+		if !wouldCover(standIns, holders) {
 			return
 		}
-		if time.Since(began) >= longestWitnessTimeout && !wouldCover(w.notCutOff(standIns, pair), holders) {
-			return
+		timeout := longestWitnessTimeout - w.owedFor(old, standIns, began)
+		if timeout <= 0 {
+			if timeout = longestWitnessTimeout; !wouldCover(w.inReach(standIns, pair), holders) {
+				return
+			}
 		}
 		if time.Since(began) >= cutOffAfter {
 			w.giveUp(errs.New(errs.Unknown, "log %v is cut off from the storage nodes that could witness its roll", w.config.Log))
 			return
 		}
+		nodes := append(slices.DeleteFunc(slices.Clone(near), func(n *files.Node) bool { return among(standIns, n) }), standIns...)
+		if retry.Wait(w.ctx) != nil || w.tellOfRoll(nodes, pair, holders, stamp, max(timeout, witnessTimeout)) {
+			return
+		}
 	}
+}
+
+// owedFor returns for how long all of some nodes have owed an answer: to the old segment, or else since they were first told of the roll.
+func (w *Writer) owedFor(old *activeSegment, nodes []*files.Node, told time.Time) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var owed []time.Duration
+	if old != nil {
+		for _, r := range old.replicas {
+			if slices.Contains(nodes, r.node) && !r.appendOwed.IsZero() {
+				owed = append(owed, time.Since(r.appendOwed))
+			}
+		}
+	}
+	if len(owed) < len(nodes) {
+		return time.Since(told)
+	}
+	return max(slices.Min(owed), time.Since(told))
 }
 
 func among(nodes []*files.Node, n *files.Node) bool {
@@ -59,9 +83,9 @@ func (l *activeSegment) involves(n *files.Node) bool {
 	return among(l.nodes(), n) || slices.Contains(l.record.Witnesses[:], n.Name)
 }
 
-// notCutOff leaves out the nodes that both of two others say they cannot reach.
-func (w *Writer) notCutOff(nodes, pair []*files.Node) (left []*files.Node) {
-	for i, missed := range parallel.Map(len(nodes), nodes, func(n *files.Node) bool { return n.AskPeers(w.ctx, pair) }) {
+// inReach leaves out the nodes that both of two others say they cannot reach, or whose disks they find hanging.
+func (w *Writer) inReach(nodes, pair []*files.Node) (left []*files.Node) {
+	for i, missed := range parallel.Map(len(nodes), nodes, func(n *files.Node) bool { return n.FailsProbesOf(w.ctx, pair) }) {
 		if !missed {
 			left = append(left, nodes[i])
 		}

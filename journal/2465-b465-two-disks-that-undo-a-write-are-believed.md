@@ -1,0 +1,17 @@
+# B465: two disks that undo a write are believed
+
+## How it showed
+
+It is what B393 left, and the simulation shows it. At a power cut two disks undo a write, and the third node stays away. The old value is served, and the status only names the disk that it has yet to read.
+
+## Cause
+
+Neither disk shows a sign of the loss.
+
+## Fix
+
+**Given up,** for B393's reason: they hold the same bytes as if the write had never been sent, and then the cluster must serve.
+
+## Test
+
+`sim.TestBugTwoDisksThatUndoAWriteAreBelieved` is expected to fail.
