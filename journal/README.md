@@ -889,3 +889,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2464](2464-b464-a-segment-that-only-two-nodes-can-know-of.md) B464: a segment that only two nodes can know of is lost
 - [2465](2465-b465-two-disks-that-undo-a-write-are-believed.md) B465: two disks that undo a write are believed
 - [2466](2466-b466-a-wrong-disk-replaces-one-out-of-sight.md) B466: a wrong disk replaces one that is out of sight
+- [2493](2493-b493-a-damaged-note-passed-for-torn.md) B493: a damaged note could pass for a torn one

@@ -29,6 +29,7 @@ const (
 	recordBytes = 64
 	checksumAt  = recordBytes - 4
 	fileSizeAt  = 48
+	saltAt      = 2
 	// A file has fileBytes from the start, or twice what its first notes take.
 	fileBytes = 64 << 10
 	// blank fills the room for later notes. So no power cut leaves zeros, or a short file: those are always damage.
@@ -61,7 +62,12 @@ func encode(batch notes, fileSize int64) []byte {
 			binary.LittleEndian.PutUint64(record[24+8*i:], uint64(bytes))
 		}
 		binary.LittleEndian.PutUint64(record[fileSizeAt:], uint64(fileSize))
-		binary.LittleEndian.PutUint32(record[checksumAt:], crc32.ChecksumIEEE(record[:checksumAt]))
+		for ; ; record[saltAt]++ {
+			binary.LittleEndian.PutUint32(record[checksumAt:], crc32.ChecksumIEEE(record[:checksumAt]))
+			if record[recordBytes-1] != blank { // Or damage to it would pass for a tear.
+				break
+			}
+		}
 		data = append(data, record...)
 	}
 	return data

@@ -163,3 +163,17 @@ func FuzzDamagedJournal(f *testing.F) {
 		}
 	})
 }
+
+// B493. One checksum in 256 ends as a torn note does.
+func TestBugADamagedNotePassesForTorn(t *testing.T) {
+	for synced := range int64(4096) {
+		record := encode(notes{segment(1): {synced, synced}}, recordBytes)
+		found := notes{}
+		if must(t, decode(record, found)); found[segment(1)][0] != synced {
+			t.Fatalf("a note of %d bytes reads as %v", synced, found)
+		}
+		if record[24] ^= 1; decode(record, notes{}) == nil {
+			t.Fatalf("the damage to a note of %d bytes is not noticed", synced)
+		}
+	}
+}
