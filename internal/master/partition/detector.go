@@ -22,10 +22,8 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
-	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/servermgr"
-	"github.com/terntables/tern/internal/rpc"
 )
 
 const (
@@ -256,36 +254,6 @@ func askWitness(ctx context.Context, servers *servermgr.Manager, m *servermgr.Me
 		return *answer, silent
 	}
 	return missed, errs.Silent(err)
-}
-
-// lacksAlone says what a member has reported out of its reach, if most of some other servers reach that.
-func lacksAlone(ctx context.Context, servers *servermgr.Manager, m *servermgr.Member) string {
-	report := m.Report()
-	others := someOf(slices.DeleteFunc(servers.Willing(), func(other *servermgr.Member) bool {
-		return other == m || report.MissedBucket != control.BucketFaults{} && other.Report().MissedBucket != control.BucketFaults{}
-	}))
-	most := func(reaches func(*servermgr.Member) bool) bool {
-		return 2*len(slices.DeleteFunc(parallel.Map(witnesses, others, reaches), func(ok bool) bool { return !ok })) > len(others)
-	}
-	reachesAStore := func(other *servermgr.Member) bool {
-		silent, err := control.CallReach(ctx, servers.Pool, other.Addr, report.MissedStores)
-		return err == nil && slices.Contains(*silent, false)
-	}
-	reachesTheBucket := func(other *servermgr.Member) bool {
-		faults, err := control.TryBucket.Call(ctx, servers.Pool, other.Addr, &rpc.None{})
-		return err == nil && (report.MissedBucket.Reads && !faults.Reads || report.MissedBucket.Writes && !faults.Writes)
-	}
-	missesTheBucketAlone := func() bool {
-		othersDo := most(reachesTheBucket)
-		return !reachesTheBucket(m) && othersDo // It tries last, since its report may be from an outage that has ended.
-	}
-	switch {
-	case len(report.MissedStores) > 0 && most(reachesAStore):
-		return "it cannot reach storage nodes that it needs, and others can"
-	case report.MissedBucket != control.BucketFaults{} && missesTheBucketAlone():
-		return "it cannot reach the bucket, or has the wrong keys for it, and others can use it"
-	}
-	return ""
 }
 
 // someOf returns up to witnesses of the members, at random. It reorders them.
