@@ -212,6 +212,21 @@ func confirmDisks() {
 	}
 }
 
+// giveUpAwaitedDisks is the operator's step if a recovery waits for a disk that was destroyed.
+// Only one that had one of only two copies of a log may be waited for.
+func giveUpAwaitedDisks(needs []string) {
+	if !slices.ContainsFunc(needs, func(need string) bool { return strings.HasPrefix(need, "recovery waits for ") }) {
+		return
+	}
+	said, _ := output("status", "--all", "--timeout", "3s")
+	for _, n := range members("store") {
+		if n.newDisk && strings.Contains(said, `"`+n.id+`" had one of only two copies`) && command("forget-disk", n.name) == nil {
+			n.newDisk = false
+			count("recoveries that waited for a lost disk to be given up")
+		}
+	}
+}
+
 // joinOldNodes runs the earlier program in each role on a spare machine, and then on a storage node's own folder, as after a rollback.
 func joinOldNodes(b *blow) {
 	if *oldProgram == "" {

@@ -63,6 +63,7 @@ func awaitServed() (leader *node) {
 		status, err := anyClient().Status(ctx)
 		if why = err; err == nil {
 			why = fmt.Sprint(status.Unserved, " tablets are not served: ", status.Notes)
+			giveUpAwaitedDisks(status.Needs)
 			for _, n := range members("master") {
 				if n.id == status.Leader {
 					leader = n
