@@ -13,6 +13,7 @@ MQTT gives a message no identity or time, only a topic, a value, and a packet ID
 None is possible. A bridge writes a message, a user deletes the row, and the standby then gets those bytes. In one history it is the standby's late copy, and must not be written.
 In another the first was from before the standby's session, the device has sent it again, and it must be. Both bridges get the same packets in both.
 The other bridge gets the new message too, and writes it when it returns.
+A letter could be left for each note from a backlog that may be older than the standby. That has not been tried: MQTT marks no end of a backlog, so under steady load every note would be one.
 
 ## Test
 

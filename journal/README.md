@@ -890,3 +890,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2465](2465-b465-two-disks-that-undo-a-write-are-believed.md) B465: two disks that undo a write are believed
 - [2466](2466-b466-a-wrong-disk-replaces-one-out-of-sight.md) B466: a wrong disk replaces one that is out of sight
 - [2493](2493-b493-a-damaged-note-passed-for-torn.md) B493: a damaged note could pass for a torn one
+- [2492](2492-b492-brokers-go-by-address.md) B492: brokers are told apart by address alone

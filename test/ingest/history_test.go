@@ -222,3 +222,21 @@ func TestBugAMessageThatIsNotedTwiceLeavesNoLetter(t *testing.T) {
 	standby.until("it is settled", func() bool { return standby.written() == 1 })
 	testkit.Equal(t, "the letters", r.letterCount(), 0)
 }
+
+// B492.
+func TestBugANewSessionAtANewAddressPutsBackRetainedReadings(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	const flags = "--topic fleet/+ --client-id tern"
+	r.send(mosquitto.publisherTo("fleet/", true), "truck", 1, "x")
+	b := r.bridge("%s", mosquitto.commandFor(flags))
+	b.until("it is written", func() bool { return b.written() == 1 })
+	b.stop()
+	r.tern("delete readings truck0" + nineInKey).exits(0)
+	mosquitto.removeSession("tern")
+	b = r.bridge("%s", newLink(t, mosquitto).command(flags))
+	b.until("it is settled", func() bool { return b.written() == 1 })
+	if r.having("x") > 0 {
+		testkit.KnownBug(t, 492)("the deleted reading is back")
+	}
+}
