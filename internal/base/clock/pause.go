@@ -29,10 +29,20 @@ func (l Lapse) Covers(other Lapse) bool {
 func (s Step) lapse() Lapse { return Lapse{From: s.Since, To: s.until(), By: s.By} }
 
 // Covers reports whether some step keeps the cells of a lapse for their whole age limit.
+// A step from before an Expire keeps none that is stamped later.
 func (h History) Covers(l Lapse) bool {
-	return l.By == 0 || slices.ContainsFunc(h.Steps, func(s Step) bool {
-		return s.Kind == Pause && s.lapse().Covers(l)
-	})
+	if l.By == 0 {
+		return true
+	}
+	for _, s := range slices.Backward(h.Steps) {
+		if s.Kind == Expire && s.Run < l.To {
+			break
+		}
+		if s.Kind == Pause && s.lapse().Covers(l) {
+			return true
+		}
+	}
+	return false
 }
 
 // pauseFinder compares each Sample with what the earlier ones predict.

@@ -50,5 +50,6 @@ func (j *judge) allowForDelay(id ids.Incarnation, its clock.Standing, answered i
 
 // covers reports whether the next record has a step for a lapse.
 func (j *judge) covers(l clock.Lapse) bool {
-	return slices.ContainsFunc(j.lapses, func(noted clock.Lapse) bool { return noted.Covers(l) }) || j.published.Covers(l)
+	ending := j.expireAt > j.published.Last(clock.Expire) // The published steps are about to lose their effect.
+	return slices.ContainsFunc(j.lapses, func(noted clock.Lapse) bool { return noted.Covers(l) }) || !ending && j.published.Covers(l)
 }

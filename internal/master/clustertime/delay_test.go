@@ -156,3 +156,34 @@ func TestBugPausesFillTheRecordOfTheTime(t *testing.T) {
 		}
 	})
 }
+
+// B467. The step for a slow link reaches a minute ahead, but ends with the lag.
+func TestBugEndingTheLagHidesALaterPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink()
+		l.there, l.back = 450*ms, 450*ms
+		l.talk(10*time.Second, func() {})
+		l.expireAt = l.run + 1
+		l.talk(2*time.Second, func() {})
+		l.paused = 400 * ms
+		stamp, written := l.server.Now().Micros, l.truth()
+		l.there, l.back = 0, 0
+		l.talk(10*time.Second, func() {})
+		if !l.keeps(stamp, time.Hour, written+3600*second) {
+			t.Errorf("the timestamp %d expires early by %+v", stamp, l.published)
+		}
+	})
+}
+
+func TestAPauseIsNotRecordedAgainOnceTheLagIsEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink()
+		l.paused = time.Hour
+		l.talk(5*time.Second, func() {})
+		l.expireAt = l.run + 1
+		l.talk(10*time.Second, func() {})
+		if r := l.published; r.Last(clock.Pause) == 0 || r.Last(clock.Pause) > r.Last(clock.Expire) {
+			t.Errorf("the record is %+v", r)
+		}
+	})
+}
