@@ -10,13 +10,16 @@ Expiry stops at `Record.Heard`, which trails the leader's death by up to a readi
 
 ## Fix
 
-None, and none keeps the other promises. Let t be the last timestamp for which a server has vouched.
+None yet: it is open. This argument was first taken for a proof that no fix exists. Let t be the last timestamp for which a server has vouched.
 
 1. A cell gets the timestamp t + 1 ms, and the masters die.
 2. The masters die, the server is paused for an hour, and then gives a cell the timestamp t + 1 ms.
 
 A server that was not paused publishes the same records in both, and no cell stores who chose its timestamp. So a record that expires the first cell on time expires the second an hour early, against P34.
 A read could wait instead of returning the cell, but a failover would then stall reads. Faster readings would narrow the window and leave it.
+
+An independent test of expiry refuted that. The argument assumes that only a leader hears the servers. While etcd has a quorum, the server that advances the watermark could read every unfenced server's clock,
+and raise `Heard` by the leader's rules. The two histories then differ, since the paused server does not vouch. That has not been tried.
 
 ## Test
 
