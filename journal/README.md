@@ -891,3 +891,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2466](2466-b466-a-wrong-disk-replaces-one-out-of-sight.md) B466: a wrong disk replaces one that is out of sight
 - [2493](2493-b493-a-damaged-note-passed-for-torn.md) B493: a damaged note could pass for a torn one
 - [2492](2492-b492-brokers-go-by-address.md) B492: brokers are told apart by address alone
+- [2467](2467-b467-ending-the-lag-hid-a-pause.md) B467: ending the lag hid a later pause
+- [2468](2468-b468-a-slow-server-stopped-expiry.md) B468: a server with a slow link stopped expiry
+- [2469](2469-b469-a-slow-leader-stalled-reads.md) B469: a slow leader stalled reads of expiring cells
+- [2470](2470-b470-a-slow-leader-recovered-late.md) B470: a slow leader recovered late
+- [2485](2485-b485-reads-wait-while-a-slow-master-leads.md) B485: reads of expiring cells wait while a slow master leads

@@ -66,7 +66,7 @@ const (
 const (
 	// standAside is how long a master that has resigned leaves the election to others.
 	standAside = time.Second
-	// blindFor is how long a master that has resigned for being cut off stands aside at every election. So the next
+	// blindFor is how long a master that has resigned for being cut off or slow stands aside at every election. So the next
 	// leader is one that has not been tried.
 	blindFor = 5 * time.Minute
 	// markTimeout is how long a store that is away may hold up a master's start.
@@ -78,6 +78,7 @@ const (
 var (
 	errResigned = errors.New("it has resigned")
 	errBlind    = fmt.Errorf("%w, since it cannot reach most servers, one that has the catalog, or two storage nodes of a volume", errResigned)
+	errSlow     = fmt.Errorf("%w, since etcd answers another master much sooner", errResigned)
 )
 
 // Config describes a master.
@@ -120,7 +121,7 @@ type master struct {
 	heedless upgrade.Heedless
 	doubt    atomic.Pointer[error] // Nil, or why the storage nodes did not vouch for the timeline when last asked.
 	notedIn  timeline.ID           // The timeline in which Place was last recorded. Only notePlace uses it.
-	blindAt  time.Time             // When it last resigned with errBlind. It changes only between terms.
+	blindAt  time.Time             // When it last resigned with errBlind or errSlow. It changes only between terms.
 }
 
 // leader is a master during one term.
@@ -165,6 +166,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	m.handleCalls(&calls)
 	control.HandleReach(&calls, m.Pool)
+	partition.HandleLatency(&calls, m.Registry)
 	control.HandleRevoke(&calls, c.Keyring)
 	handIn := m.bearWitness(ctx, &calls)
 	m.export(&calls)
@@ -179,7 +181,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	for retry := new(backoff.Backoff); ; {
 		err := m.stand(ctx)
-		if errors.Is(err, errBlind) {
+		if errors.Is(err, errBlind) || errors.Is(err, errSlow) {
 			m.blindAt = time.Now()
 		}
 		if errors.Is(err, errResigned) {
@@ -357,6 +359,11 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 	l.Go(func() {
 		if blind := partition.Watch(l.serverMgr, l.master.Name); blind {
 			l.resign(errBlind)
+		}
+	})
+	l.Go(func() {
+		if slow := partition.WatchLatency(l.serverMgr, l.master.Name); slow {
+			l.resign(errSlow)
 		}
 	})
 	l.assigner = assign.Start(l.Term, l.serverMgr)

@@ -116,13 +116,12 @@ func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding
 	if in.load().Tablets == 0 || !yielding.IsZero() && time.Since(*yielding) < electionWait {
 		return 0
 	}
-	if claimed, err := s.Registry.LeadersTurn(ctx); claimed || err != nil {
-		return 0
-	}
 
-	next := old.Record
+	next, asked := old.Record, time.Now()
 	next.Run += late.Microseconds() - s.time.Standing().Surplus()
-	if left, _, err := s.Registry.Time(ctx); err == nil {
+	left, _, err := s.Registry.Time(ctx)
+	next.Run += time.Since(asked).Microseconds() // Or a slow member of etcd would make every record late.
+	if err == nil {
 		copier.Copy(s.files, old.Record, next, left)
 	}
 	made, _ := s.Registry.AdvanceWatermark(ctx, old, next)

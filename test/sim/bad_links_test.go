@@ -68,17 +68,24 @@ func TestBugServersThatAreCutOffTogetherAreFencedInTurn(t *testing.T) {
 
 // underASlowLeader runs a scenario once the leader needs longer to read and write the watermark than servers leave it alone.
 func underASlowLeader(t *testing.T, scenario func(*stage, *versions)) {
-	onStage(t, calm(), func(st *stage) {
-		v := st.newVersions()
-		v.createFleeting()
-		v.putFleeting()
-		st.put("a", "acknowledged")
-		mend := st.master.DelaySending(800 * time.Millisecond)
-		time.Sleep(20 * time.Second)
-		scenario(st, v)
-		mend()
-		st.expect("a", "acknowledged")
-	})
+	for name, alone := range map[string]bool{"with a standby": false, "alone": true} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				v := st.newVersions()
+				v.createFleeting()
+				v.putFleeting()
+				st.put("a", "acknowledged")
+				if alone {
+					st.otherMaster().kill()
+				}
+				mend := st.master.DelaySending(800 * time.Millisecond)
+				time.Sleep(20 * time.Second)
+				scenario(st, v)
+				mend()
+				st.expect("a", "acknowledged")
+			})
+		})
+	}
 }
 
 func TestBugALeaderWithASlowLinkStopsExpiry(t *testing.T) {
@@ -87,7 +94,7 @@ func TestBugALeaderWithASlowLinkStopsExpiry(t *testing.T) {
 		time.Sleep(32 * time.Second)
 		row, err := st.admin.Table(fleeting).Get(st.within(serviceLimit), []byte("a"))
 		if st.must(err); len(row.Cells) > 0 {
-			t.Error("a cell is returned 30 s after it was due")
+			st.t.Error("a cell is returned 30 s after it was due")
 		}
 	})
 }
@@ -96,7 +103,7 @@ func TestBugALeaderWithASlowLinkFencesNobody(t *testing.T) {
 	underASlowLeader(t, func(st *stage, _ *versions) {
 		st.owner.kill()
 		if !st.countsNotes(serviceLimit, 1) {
-			t.Errorf("a dead server's tablets are unserved, and the leader has lost %d races", st.diary.count("the record was changed meanwhile"))
+			st.t.Errorf("a dead server's tablets are unserved, and the leader has lost %d races", st.diary.count("the record was changed meanwhile"))
 		}
 	})
 }

@@ -165,14 +165,27 @@ func (j *judge) noteSlip(id ids.Incarnation, its clock.Standing) {
 	}
 }
 
-// hearPoll takes a server's word between two readings of its clocks, unless the time itself is in doubt or about to move.
+// hearPoll takes a server's word between two readings of its clocks.
 func (j *judge) hearPoll(id ids.Incarnation, its clock.Standing) {
-	if _, awaited := j.heard[id]; !awaited || j.Gap || j.offset != j.published.Offset() {
-		return
-	}
-	if j.noteSlip(id, its); its.Published >= j.published.Last(clock.Move) {
+	if j.admit(id, its) {
 		j.vouch(id, its, j.run, j.run)
 	}
+}
+
+// hearSlow takes a server's word from a reading that is too slow for a round.
+func (j *judge) hearSlow(r reading) {
+	if r.heard && j.admit(r.incarnation, r.Server) {
+		j.vouchIn(r, r.incarnation, r.Server)
+	}
+}
+
+// admit notes a word from outside a round, and reports whether it may vouch. None does while the time itself is in doubt or about to move.
+func (j *judge) admit(id ids.Incarnation, its clock.Standing) bool {
+	if _, awaited := j.heard[id]; !awaited || j.Gap || j.offset != j.published.Offset() {
+		return false
+	}
+	j.noteSlip(id, its)
+	return its.Published >= j.published.Last(clock.Move)
 }
 
 func (j *judge) runWhenAsked(r reading) int64 { return j.run - (j.uptime - r.asked) }

@@ -96,9 +96,9 @@ func putWatermark(old Watermark, next clock.Record) []kv.Op {
 	return []kv.Op{put(keyspace.HorizonKey, run), put(keyspace.StepsKey, next.History)}
 }
 
-// AdvanceWatermark publishes in place of a master, if old is still the latest. It returns the revision that it made, or else zero.
+// AdvanceWatermark publishes in place of a master, if old is still the latest and no ClaimTurn holds. It returns the revision that it made, or else zero.
 func (r *Registry) AdvanceWatermark(ctx context.Context, old Watermark, next clock.Record) (kv.Revision, error) {
-	return r.kv.Txn(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, putWatermark(old, next)...)
+	return r.kv.Txn(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}, {Key: keyspace.TurnKey}}, putWatermark(old, next)...)
 }
 
 // ClaimTurn asks the servers not to advance the watermark until the next PutTime, or the end of the leader's lease.
@@ -106,12 +106,6 @@ func (t *Term) ClaimTurn(ctx context.Context) error {
 	claim := put(keyspace.TurnKey, true)
 	claim.Lease = t.lease
 	return t.commit(ctx, nil, claim)
-}
-
-// LeadersTurn reports whether a ClaimTurn holds.
-func (r *Registry) LeadersTurn(ctx context.Context) (bool, error) {
-	e, err := r.kv.Get(ctx, keyspace.TurnKey)
-	return e.Revision != 0, err
 }
 
 // PutTime publishes a record and what goes with it, if old is still the latest. If paces is nil, they stay as they are.
