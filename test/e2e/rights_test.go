@@ -66,7 +66,7 @@ var allowed = map[string]string{
 	"read": readers, "reduce": readers, "write": writers, "put-if-absent": writers, "check-and-mutate": updaters, "modify": updaters,
 	"create-table": owners, "alter-table": owners, "drop-table": owners, "drop-rows": owners, "drop-ticket": owners,
 	"call-off-drops": owners, "can-protect": owners,
-	"flush":          owners, "compact": owners, "split": owners, "move": owners, "merge": owners,
+	"flush": owners, "compact": owners, "split": owners, "move": owners, "merge": owners,
 
 	"Check": bearers, "List": bearers, "Watch": bearers, "ServerReflectionInfo": bearers, "PingAndWarm": bearers, "ListTables": bearers,
 	"GetInstance": bearers, "ListInstances": bearers, "GetCluster": bearers, "ListClusters": bearers,
