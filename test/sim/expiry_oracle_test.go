@@ -46,6 +46,9 @@ type delay struct {
 // interval is a span of true time.
 type interval struct{ from, to time.Duration }
 
+// overtime is the running time, after settling, for which a move forward is put off. The cluster's time may stay behind the true time meanwhile.
+type overtime struct{ from, to, behind time.Duration }
+
 // oracle knows the true time and the running time, and judges every read by them.
 type oracle struct {
 	*versions
@@ -61,8 +64,9 @@ type oracle struct {
 	offset       time.Duration // How far most clocks are from the true time.
 	aheadSince   *moment       // Since when the cluster's time may have been ahead, if it may be now.
 	rightFrom    moment        // From when timestamps must be right, if offset is zero.
-	forwardBy    time.Duration // The running time until which failovers may put off a move forward. It excuses no expiry.
+	forwardBy    time.Duration // The running time until which failovers may put off a move forward.
 	setForward   bool          // The latest setting of the clocks may leave such a move to be made.
+	overtimes    []overtime    // The last is that of the latest such move. Most are empty.
 	delays       []delay
 	leaderless   []interval
 	probes       map[string]*probe
@@ -147,12 +151,27 @@ func (o *oracle) moveClocks(to time.Duration) {
 	}
 	skew(to-o.offset, o.nodes()...)
 	o.delayBy((to - o.offset).Abs())
-	o.setForward = to > o.offset || o.setForward && o.now().running < max(o.rightFrom.running, o.forwardBy)
+	due := max(o.rightFrom.running, o.forwardBy)
+	pending := o.setForward && o.now().running < due
+	o.setForward = to > o.offset || pending
 	if o.rightFrom = o.now(); to > 0 && o.aheadSince == nil {
 		o.aheadSince = new(o.now())
 	}
 	o.rightFrom.running += settling
+	if pending { // The move's 30 s begin again.
+		o.putOffMove(due, o.rightFrom.running)
+	} else if o.setForward {
+		o.overtimes = append(o.overtimes, overtime{o.rightFrom.running, o.rightFrom.running, max(-o.offset, 0)})
+	}
 	o.offset = to
+}
+
+func (o *oracle) putOffMove(due, to time.Duration) {
+	if last := o.overtimes[len(o.overtimes)-1]; last.to < due { // What came between has a delay of its own.
+		o.overtimes = append(o.overtimes, overtime{due, due, last.behind})
+	}
+	last := &o.overtimes[len(o.overtimes)-1]
+	last.to, last.behind = max(last.to, to), max(last.behind, -o.offset)
 }
 
 func (o *oracle) someOffset() time.Duration {
@@ -234,12 +253,14 @@ func (o *oracle) killMastersFor(d time.Duration) (restart func()) {
 	return (&stage{trial: o.trial}).killMasters()
 }
 
-// failOver may delay only the cells that are both written and due while no master leads.
-func (o *oracle) failOver() {
+// failOver may delay only the cells that are both written and due while no master leads, and those that wait for a move forward.
+func (o *oracle) failOver() { o.failOverIn(between(o.r, 0, 15*time.Second)) }
+
+func (o *oracle) failOverIn(leaderless time.Duration) {
 	o.note("the masters restart", "")
-	leaderless := between(o.r, 0, 15*time.Second)
 	if due := max(o.rightFrom.running, o.forwardBy); o.setForward && o.now().running < due { // A move's 30 s begin when a leader sees the clocks ahead.
 		o.forwardBy = max(due+leaderless, o.now().running+25*time.Second)
+		o.putOffMove(due, o.forwardBy)
 	}
 	if o.now().running < o.rightFrom.running { // The time follows the clocks only under a leader.
 		o.rightFrom.running = max(o.rightFrom.running, o.now().running+25*time.Second)
@@ -357,6 +378,11 @@ func (o *oracle) lateness(p *probe) time.Duration {
 			lag += d.by
 		}
 	}
+	for _, over := range o.overtimes { // A timestamp that is ahead of the cluster's time ages from the move, or from when that time reaches it.
+		if p.byClient && over.from <= p.began.running && p.began.running < over.to {
+			lag += min(over.to-p.began.running, over.behind)
+		}
+	}
 	late := lag
 	for _, gap := range o.leaderless { // Nobody vouches for a timestamp meanwhile.
 		switch held := gap.to - p.ended.truth - o.ages[p.family]; {
@@ -396,6 +422,35 @@ func TestBugTheOracleMissesAFailoverThatATimestampFallsIn(t *testing.T) {
 				o.probeFor(15 * time.Second)
 				restart()
 				o.probeFor(15 * time.Second)
+			})
+		})
+	}
+}
+
+// B494. A client's timestamp is ahead of the cluster's time until that moves forward, which takes longer than settling here.
+func TestBugTheOracleMissesAMoveForwardThatIsPutOff(t *testing.T) {
+	for name, setRight := range map[string]func(*oracle){
+		"by a failover": func(o *oracle) {
+			o.moveClocks(0)
+			o.failOverIn(15 * time.Second)
+		},
+		"by another setting": func(o *oracle) {
+			o.moveClocks(-3 * time.Second)
+			o.probeFor(20 * time.Second)
+			o.moveClocks(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, calm(), func(tr *trial) {
+				o := newOracle(tr, rand.New(rand.NewPCG(1, 2)), new(tally))
+				o.moveClocks(-time.Hour)
+				time.Sleep(5 * time.Second)
+				settled := time.Now().Add(settling)
+				setRight(o)
+				time.Sleep(time.Until(settled))
+				o.write("s", false)
+				o.write("s", true)
+				o.probeFor(35 * time.Second)
 			})
 		})
 	}
