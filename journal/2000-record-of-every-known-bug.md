@@ -2,6 +2,7 @@
 
 B199 to B316 were shown on the program of 0.1.0 (57eaad95), as separate processes. Later numbers come from further independent tests, of that program and of the fixes.
 A fixed bug's entry says what is left of its kind. The [README](../README.md#known-issues) has a line for each open bug, and [1041](1041-record-of-the-known-issues-of-0.1.0.md) has the details of those below B199.
+Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others are open.
 
 ## Lost data: disks, masters and the off-site copy
 
@@ -63,7 +64,7 @@ A fixed bug's entry says what is left of its kind. The [README](../README.md#kno
 | [B242](2242-b242-separator-in-device.md) | The device `bus#7` is mixed into `bus`. | fixed |
 | [B243](2243-b243-last-day-bounds.md) | The manual's bounds put imported readings in the wrong day. | fixed |
 | [B244](2244-b244-thousands-point.md) | A European `1.234` is stored as a fraction. | fixed |
-| [B245](2245-b245-totals-and-headers-as-rows.md) | Totals and second headers become rows (K26). | partly fixed |
+| [B245](2245-b245-totals-and-headers-as-rows.md) | Totals and second headers become rows (K26). | open, given up |
 | [B246](2246-b246-parquet-values.md) | FLOAT16, 24:00 and very late times are stored as something else. | fixed |
 | [B247](2247-b247-column-case.md) | One field goes to different columns from different formats. | fixed |
 | [B248](2248-b248-text-came-back-as-hex.md) | One special space turns a text's letters into hex. | fixed |
@@ -98,39 +99,39 @@ A fixed bug's entry says what is left of its kind. The [README](../README.md#kno
 | [B272](2272-b272-refunds-lifted-the-limit.md) | Refunds let a token store hundreds of times its limit. | fixed |
 | [B273](2273-b273-predicates-read-for-free.md) | What a predicate reads is not charged. | fixed |
 | [B274](2274-b274-table-size-guessed.md) | A table's size is guessed, so it passes its limit fourfold, or is refused far below it. | fixed |
-| [B275](2275-b275-ways-past-a-size-limit.md) | Other ways past a size limit (K34). | partly fixed |
+| [B275](2275-b275-ways-past-a-size-limit.md) | Other ways past a size limit (K34). | fixed |
 
 ## Outages and hangs
 
 | bug | what happened | state |
 | --- | --- | --- |
 | [B276](2276-b276-a-storage-node-started-slowly.md) | A storage node takes minutes to start (very likely K37). | fixed |
-| B277 | A server that cannot reach the bucket keeps its tablets. | open |
-| B278 | So does one that loses large packets. | open |
-| [B279](2279-b279-a-store-refused-a-new-address.md) | A storage node at a new address exits. | fixed |
-| B280 | Restarting a master that does not lead stops all service. | open |
+| [B277](2277-b277-a-server-that-missed-the-bucket.md) | A server that cannot reach the bucket keeps its tablets. | fixed |
+| [B278](2278-b278-probes-were-too-small.md) | So does one that loses large packets. | fixed |
+| [B279](2279-b279-a-store-refused-a-new-address.md) | A storage node at a new address exits. | partly fixed |
+| [B280](2280-b280-a-standby-master-stopped-the-cluster.md) | Restarting a master that does not lead stops all service. | fixed |
 | [B281](2281-b281-waiting-masters-refused-forget-disk.md) | Masters that wait over new disks refuse the command that confirms them. | fixed |
-| B282 | HTTP writes fail through a balancer, as the chart has, and through some proxies. | open |
-| B283 | Steady uploads are cut off. | open |
-| B284 | HTTP writers of the same rows stall for seconds. | open |
+| [B282](2282-b282-http-writes-failed-through-proxies.md) | HTTP writes fail through a balancer, as the chart has, and through some proxies. | fixed |
+| [B283](2283-b283-uploads-cut-each-other-off.md) | Steady uploads are cut off. | fixed |
+| [B284](2284-b284-http-writers-stalled.md) | HTTP writers of the same rows stall for seconds. | fixed |
 | [B285](2285-b285-expired-messages-stopped-a-bridge.md) | 1,500 expired readings stop a bridge at every start. | fixed |
 | [B286](2286-b286-a-remade-topic-was-never-read.md) | A remade topic is never read, and a new partition only after five minutes. | fixed |
 | [B287](2287-b287-a-slow-or-large-fetch.md) | A slow or large fetch is repeated for ever. | fixed |
 | [B288](2288-b288-a-removed-filter.md) | A filter that was removed still writes rows, and can stop the bridge. | fixed |
 | [B289](2289-b289-requests-cut-off-at-two-seconds.md) | Requests to a bucket are cancelled at 2 s. | fixed |
 | [B290](2290-b290-a-narrow-link.md) | Over a narrow link, an off-site copy or a restore never ends. | fixed |
-| B291 | One full node stops all moves and drains, so new nodes do not help. | open |
-| B292 | Dropping rows frees nothing on small, full disks. | open |
-| B293 | `tern up` takes more log than it can recover. | open |
+| [B291](2291-b291-a-full-node-stopped-moves.md) | One full node stops all moves and drains, so new nodes do not help. | fixed |
+| [B292](2292-b292-a-drop-made-no-room.md) | Dropping rows frees nothing on small, full disks. | fixed |
+| [B293](2293-b293-up-took-too-much-log.md) | `tern up` takes more log than it can recover. | fixed |
 | [B294](2294-b294-a-frozen-writer-blocked-a-repair.md) | A frozen server keeps a file at one copy. | fixed |
 | [B295](2295-b295-a-missing-open-segment.md) | A missing copy of an open segment is not rebuilt. | fixed |
 | [B296](2296-b296-a-drop-waited-for-good.md) | A drop waits for a merge that never comes. | fixed |
 | [B297](2297-b297-an-age-limit-stopped-writes.md) | Setting an age limit stops writes. | fixed |
 | [B298](2298-b298-a-delete-read-the-whole-row.md) | A small delete holds a wide row for many seconds. | fixed |
-| B299 | A scan cannot get past a long stretch of deleted rows. | open |
-| B300 | Servers that are cut off together are fenced one after the other. | open |
+| [B299](2299-b299-a-scan-failed-at-dead-rows.md) | A scan cannot get past a long stretch of deleted rows. | fixed |
+| [B300](2300-b300-fenced-in-turn.md) | Servers that are cut off together are fenced one after the other. | fixed |
 | [B301](2301-b301-added-stores-called-wiped.md) | After `recover-master`, whole disks are called wiped. | fixed |
-| B302 | `recover-master` by the manual gives no serving cluster (K41). | open |
+| [B302](2302-b302-the-first-masters-folder-did-not-recover.md) | `recover-master` by the manual gives no serving cluster (K41). | fixed |
 | [B303](2303-b303-masters-that-join-together.md) | Of two masters that join together, one exits. | fixed |
 
 ## Other broken promises, refusals and tests
@@ -144,7 +145,7 @@ A fixed bug's entry says what is left of its kind. The [README](../README.md#kno
 | [B308](2308-b308-ordinary-files-refused.md) | Bare CR, UTF-16 and some titles are refused. | fixed |
 | [B309](2309-b309-day-of-a-clock-change.md) | So is a date on which the clocks change at midnight. | fixed |
 | [B310](2310-b310-import-wrong-causes.md) | An import's messages name the wrong cause. | fixed |
-| B311 | Repairs take a node to twice its `--capacity`. | open |
+| [B311](2311-b311-repairs-overran-a-capacity.md) | Repairs take a node to twice its `--capacity`. | fixed |
 | [B312](2312-b312-two-drains.md) | Two drains at once are both accepted, and one cannot end. | fixed |
 | [B313](2313-b313-inherited-debt.md) | A new token has the debt of an old one of its name. | fixed |
 | [B314](2314-b314-large-call-failed-in-part.md) | A limited token's large call fails in part. | fixed |
@@ -168,7 +169,7 @@ A fixed bug's entry says what is left of its kind. The [README](../README.md#kno
 | [B327](2327-b327-a-bridge-outlived-its-table.md) | A bridge wrote to a later table of its table's name. | fixed |
 | [B328](2328-b328-gateways-went-by-their-own-clocks.md) | A gateway went by its machine's clock. | fixed |
 | [B329](2329-b329-broken-csv-ended-in-a-false-value.md) | An answer in CSV that broke off ended in a false value. | fixed |
-| [B330](2330-b330-a-log-of-two-copies-had-no-witness.md) | A log of two copies had no witness. | partly fixed |
+| [B330](2330-b330-a-log-of-two-copies-had-no-witness.md) | A log of two copies had no witness. | fixed, but for B460 |
 | [B331](2331-b331-a-roll-gave-up-on-its-witnesses.md) | A roll gave up on witnesses that were running. | fixed |
 | [B332](2332-b332-a-founding-denied-its-tables.md) | A founding from an off-site copy denied its tables. | fixed |
 | [B333](2333-b333-restored-etcd-overwrote-the-copies.md) | A restored outside etcd overwrote the saved records. | fixed |
@@ -193,30 +194,145 @@ A fixed bug's entry says what is left of its kind. The [README](../README.md#kno
 | [B352](2352-b352-csv-is-cut-within-a-value.md) | An answer in CSV can be cut within a value. | open |
 | [B353](2353-b353-a-stuck-write-holds-up-its-row.md) | A write that cannot be synced holds up reads of its row. | open |
 | [B354](2354-b354-a-drop-landed-after-its-call.md) | A drop of rows landed after its call had returned. | fixed |
-| [B355](2355-b355-a-slow-leader-stops-expiry.md) | A leader with a slow link stops expiry. | open |
-| [B356](2356-b356-a-slow-leader-fences-nobody.md) | A leader with a slow link fences nobody. | open |
-| [B357](2357-b357-a-slow-disk-keeps-leading-etcd.md) | A master with a slow disk holds up recovery. | open |
-| [B358](2358-b358-a-slow-server-is-never-counted.md) | A count at a server with a slow link never ends. | open |
+| [B355](2355-b355-a-slow-leader-stops-expiry.md) | A leader with a slow link stops expiry. | fixed |
+| [B356](2356-b356-a-slow-leader-fences-nobody.md) | A leader with a slow link fences nobody. | fixed |
+| [B357](2357-b357-a-slow-disk-keeps-leading-etcd.md) | A master with a slow disk holds up recovery. | fixed |
+| [B358](2358-b358-a-slow-server-is-never-counted.md) | A count at a server with a slow link never ends. | fixed |
 | [B359](2359-b359-a-sync-skipped-arriving-tablets.md) | A sync did not audit the tablets that arrived during it. | fixed |
 | [B360](2360-b360-a-founding-denied-its-tokens.md) | A founding from an off-site copy denied its tokens. | fixed |
 | [B361](2361-b361-one-slow-connection-stopped-points.md) | One slow connection to the bucket stopped all points. | fixed |
 | [B362](2362-b362-uncommitted-change-voided-the-copies.md) | A change that was never committed voided the saved records. | fixed |
 | [B363](2363-b363-old-master-led-after-the-upgrade.md) | A paused master of version 3 led after the upgrade. | fixed |
-| [B364](2364-b364-zeroed-notes.md) | A witness whose notes read as zeros reports none. | open |
+| [B364](2364-b364-zeroed-notes.md) | A witness whose notes read as zeros reports none. | fixed |
 | [B365](2365-b365-a-test-of-answers-ran-out-of-time.md) | A test of answers failed on busy cores. | fixed |
 | [B366](2366-b366-a-put-after-imports-was-lost.md) | A put after side-by-side imports was lost. | fixed |
 | [B367](2367-b367-one-comma-refused-sound-lines.md) | One decimal comma refused sound lines. | fixed |
 | [B368](2368-b368-a-short-reading-stopped-a-file.md) | A short reading stopped a file. | fixed |
 | [B369](2369-b369-a-mounted-etcd-folder.md) | A recovery left a master with a mounted etcd folder unable to start. | fixed |
-| [B370](2370-b370-a-recovery-revoked-all-tokens.md) | A recovery revoked all tokens over one lost disk. | partly fixed |
+| [B370](2370-b370-a-recovery-revoked-all-tokens.md) | A recovery revoked all tokens over one lost disk. | fixed |
 | [B371](2371-b371-idle-connections-ended-a-master.md) | Idle connections ended a master. | fixed |
 | [B372](2372-b372-a-restart-undid-forget-disk.md) | A node's restart undid forget-disk. | fixed |
-| [B373](2373-b373-a-pause-is-measured-short.md) | Slow polls hide a part of a pause. | open |
-| [B374](2374-b374-one-page-of-tables.md) | Stock clients list only the first page of tables. | open |
-| [B375](2375-b375-an-addition-counts-twice.md) | A retried addition counts twice. | open |
+| [B373](2373-b373-a-pause-is-measured-short.md) | Slow polls hide a part of a pause. | fixed |
+| [B374](2374-b374-one-page-of-tables.md) | Stock clients list only the first page of tables. | fixed |
+| [B375](2375-b375-an-addition-counts-twice.md) | A retried addition counts twice. | fixed, but for B475 |
 | [B376](2376-b376-a-path-is-read-as-a-byte.md) | An import reads the end of a path as a byte. | open |
 | [B377](2377-b377-a-test-of-syncs-failed-in-its-set-up.md) | A test of syncs failed by chance in its set-up. | fixed |
 | [B378](2378-b378-an-idle-tablet-is-measured-amid-noise.md) | An idle tablet's memory is measured amid other work. | open |
+| [B379](2379-b379-sync-confirmed-unread-objects.md) | `sync` confirmed a point whose objects it had not read. | fixed |
+| [B380](2380-b380-a-pin-without-claims-passed-for-unneeded.md) | A pin from 0.1.0 passed for unneeded. | fixed |
+| [B381](2381-b381-two-copies-without-conditional-writes.md) | Without conditional writes, two `copy-out`s to one place both succeeded. | fixed |
+| [B382](2382-b382-protection-during-an-upgrade.md) | A protection was confirmed that nodes of 0.1.0 would ignore. | fixed |
+| [B383](2383-b383-clones-hid-each-others-points.md) | A clone hid, and later collected, a point that the other had confirmed. | fixed |
+| [B384](2384-b384-a-clone-guessed-which-files-were-its-own.md) | A clone deleted a file of its original whose number was near its own. | fixed |
+| [B385](2385-b385-a-relay-could-damage-cells.md) | Cells that a relay had damaged were stored (K2). | fixed |
+| [B386](2386-b386-rows-that-a-fenced-server-did-not-know.md) | A server that had been cut off found other rows in the catalog (K25). | not a bug |
+| [B387](2387-b387-trust-in-ntp-deleted-live-cells.md) | With trust in NTP, a wrong source of time deleted live cells. | fixed |
+| [B388](2388-b388-an-old-backup-with-no-room.md) | An old backup expired early if the records were full. | fixed |
+| [B389](2389-b389-pauses-filled-the-record-of-the-time.md) | Pauses filled the record of the time. | fixed, but for B428 |
+| [B390](2390-b390-a-stale-word-with-no-leader.md) | A stale word was believed though no master led. | fixed |
+| [B391](2391-b391-two-nodes-knew-of-a-segment.md) | Only two storage nodes knew of some segments. | fixed, but for B464 |
+| [B392](2392-b392-a-missed-witness-ended-logs.md) | A witness that the servers missed ended their logs. | fixed |
+| [B393](2393-b393-two-disks-lose-the-same-writes.md) | A log was ended without one disk in silence. | fixed, but for B465 |
+| [B394](2394-b394-a-wrong-disk-in-the-right-place.md) | A wrong disk in the place of the right one was confirmed. | fixed, but for B466 |
+| [B395](2395-b395-a-node-that-servers-missed-counted.md) | Safe-to-stop counted on a storage node that the servers missed. | fixed |
+| [B396](2396-b396-reservations-across-servers.md) | Imports overwrote each other when the catalog changed servers. | fixed |
+| [B397](2397-b397-an-importers-clock.md) | An importer's fast clock hid later puts. | fixed |
+| [B398](2398-b398-binary-parquet-keys.md) | Binary Parquet keys that looked like text lost their spaces. | fixed |
+| [B399](2399-b399-a-bridges-column-case.md) | A bridge made a column `Speed` beside an import's `speed`. | fixed |
+| [B400](2400-b400-unchecked-cells-were-counted.md) | An import counted cells that it had not compared. | fixed |
+| [B401](2401-b401-a-series-rounded-large-integers.md) | A series rounded integers beyond 2^53. | fixed |
+| [B402](2402-b402-an-often-paused-gateway.md) | An often paused gateway was thought to apply writes that were given up. | not a bug |
+| [B403](2403-b403-a-retried-put-undoes-another.md) | A stock client's retry undoes a write that came between its attempts. | open, given up |
+| [B404](2404-b404-a-log-was-sealed-by-restored-records.md) | A log was recovered by the records of a restored etcd. | fixed |
+| [B405](2405-b405-a-rollback-removed-storage-nodes.md) | `helm rollback` could remove storage nodes. | fixed |
+| [B406](2406-b406-kubernetes-restarted-a-server-that-was-left-behind.md) | Kubernetes would restart a server that must stay down. | fixed |
+| [B407](2407-b407-the-copys-age-missed-an-outage.md) | The off-site copy's age missed an outage. | fixed |
+| [B408](2408-b408-a-restored-table-left-its-instance.md) | A restored table was open to every instance. | fixed |
+| [B409](2409-b409-failed-transactions-filled-etcds-log.md) | Failed transactions took etcd's log past its bound. | fixed |
+| [B410](2410-b410-pages-for-a-revoked-token.md) | A node that missed etcd showed its pages to a revoked token. | fixed |
+| [B411](2411-b411-a-standby-wrote-drafts.md) | A standby wrote drafts whose corrections were late or lost. | fixed |
+| [B412](2412-b412-a-namesakes-filters.md) | A namesake's filters hid retained messages. | fixed |
+| [B413](2413-b413-a-namesake-ended-a-bridge.md) | A namesake at another broker ended a bridge whose broker was down. | fixed |
+| [B414](2414-b414-two-tables-one-session.md) | Bridges of two tables shared one session for ever. | fixed |
+| [B415](2415-b415-the-age-of-letters.md) | Dead letters expired too soon, or never. | partly fixed |
+| [B416](2416-b416-wholly-other-filters.md) | Wholly other filters stranded the queued messages. | partly fixed |
+| [B417](2417-b417-retained-messages-in-doubt.md) | Retained messages were dropped in silence, or put back. | fixed |
+| [B418](2418-b418-letters-and-clocks.md) | Letters were ordered by their bridges' clocks. | fixed |
+| [B419](2419-b419-one-batch-past-memory.md) | One compressed Kafka batch took a bridge past its memory. | fixed |
+| [B420](2420-b420-an-export-resumed-anothers-file.md) | An export resumed another's file. | fixed |
+| [B421](2421-b421-notes-fill-the-sessions-table.md) | Notes for an absent standby fill the table of sessions. | open |
+| [B422](2422-b422-a-master-could-not-rejoin-from-a-mount-point.md) | A master whose `etcd` folder was a mount point could not rejoin. | fixed |
+| [B423](2423-b423-a-bucket-that-limits-requests.md) | A bucket that limits the size of requests was adopted. | fixed |
+| [B424](2424-b424-a-master-was-removed-unasked.md) | `remove-master` did not ask whether nodes knew another master. | fixed |
+| [B425](2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | open |
+| [B426](2426-b426-an-equal-message-is-passed-over.md) | A new MQTT message that equals a written one is passed over. | open, given up |
+| [B427](2427-b427-a-queue-older-than-the-trail.md) | A queue that is older than the trail undoes corrections. | open |
+| [B428](2428-b428-moves-fill-the-record-of-the-time.md) | Moves fill the record of the time. | open |
+| [B429](2429-b429-one-token-held-all-http-room.md) | One token could hold all the room for large HTTP bodies. | fixed |
+| [B430](2430-b430-the-oracle-missed-a-failover.md) | The oracle of expiry missed a failover that a timestamp fell in. | fixed |
+| [B431](2431-b431-a-volume-was-listed-in-one-call.md) | A large volume had to be listed in one call. | fixed |
+| [B432](2432-b432-nodes-that-swapped-hosts.md) | Storage nodes that swapped hosts refused each other. | fixed |
+| [B433](2433-b433-namesakes-had-no-peers.md) | A namesake's topics hid a standby from its peer. | fixed |
+| [B434](2434-b434-a-limited-import-gave-up.md) | An import gave up while it wrote at its token's full rate. | fixed |
+| [B435](2435-b435-cancelled-calls-with-long-headers.md) | A flood of cancelled calls could still hold up a connection's writes. | fixed |
+| [B436](2436-b436-memory-that-no-budget-counts.md) | The largest row takes a server over its memory limit. | open |
+| [B437](2437-b437-a-cell-from-just-before-a-failover.md) | A cell from just before a failover waits for a leader. | open |
+| [B438](2438-b438-an-overwritten-value-after-version-1.md) | A confirmed upgrade from version 1 brings back an overwritten value. | open, given up |
+| [B439](2439-b439-an-earlier-recovery-voided-the-copies.md) | After a recovery that lost nothing, an uncommitted change voided the saved records. | fixed |
+| [B440](2440-b440-a-removed-masters-folder-panicked.md) | `recover-master` panicked on the folder of a removed master. | fixed |
+| [B441](2441-b441-a-wider-filter-and-a-restart.md) | A wider filter and a restart put retained readings back. | fixed |
+| [B442](2442-b442-a-huge-cell-stopped-all-merges.md) | One merge of a huge cell stopped other tables' writes. | fixed, but for B458 |
+| [B443](2443-b443-recent-slices-side-by-side.md) | Joining tablets stopped their writes. | fixed |
+| [B444](2444-b444-two-removals-of-masters.md) | Two removals of masters at once ended the quorum. | fixed |
+| [B445](2445-b445-sync-gave-up-while-it-read.md) | `sync` gave up while it read. | fixed |
+| [B446](2446-b446-a-trial-on-a-narrow-link.md) | A sound bucket behind a narrow link was refused. | fixed |
+| [B447](2447-b447-sync-confirmed-unfetched-files.md) | `sync` confirmed files that it could not read. | fixed |
+| [B448](2448-b448-a-long-paused-master-led.md) | A master of version 3 that nobody had seen led after the upgrade. | fixed |
+| [B449](2449-b449-first-errors-were-missed.md) | Rates missed the first errors of each kind. | fixed |
+| [B450](2450-b450-accept-loss-and-a-tables-restore.md) | `accept-loss` did nothing for the restore of one table. | fixed |
+| [B451](2451-b451-tables-by-restored-records.md) | Nodes answered about tables from a restored etcd. | fixed |
+| [B452](2452-b452-a-deleted-label.md) | A deleted label skipped an upgrade's wait. | fixed |
+| [B453](2453-b453-metrics-for-a-revoked-token.md) | A node that hears nobody shows its metrics to a revoked token. | open, given up |
+| [B454](2454-b454-early-ends-counted-as-failures.md) | Scans that were ended early counted as failed. | fixed |
+| [B455](2455-b455-counts-before-the-first-scrape.md) | Alerts missed what was counted before the first scrape. | fixed |
+| [B456](2456-b456-stuck-repairs-under-load.md) | `TernRepairsStuck` did not fire under load. | fixed |
+| [B457](2457-b457-a-late-node-after-a-recovery.md) | A storage node that missed a recovery's vote stayed out. | fixed |
+| [B458](2458-b458-merges-of-large-cells-take-turns.md) | A long merge with one huge cell stops other merges of large cells. | open |
+| [B459](2459-b459-one-late-answer-refused-a-removal.md) | One late answer refused the removal of a master. | fixed |
+| [B460](2460-b460-an-unrolled-log-ignores-an-unmounted-disk.md) | A log that could not roll ignores an unmounted disk. | open |
+| [B461](2461-b461-an-upgrade-to-wrong-folders.md) | An upgrade to wrong folders was confirmed. | fixed |
+| [B462](2462-b462-a-hung-witness-stalled-rolls.md) | A witness whose disk hung stalled rolls. | fixed |
+| [B463](2463-b463-a-large-write-took-the-room-for-drops.md) | A large write took the room for a rewrite. | fixed |
+| [B464](2464-b464-a-segment-that-only-two-nodes-can-know-of.md) | A segment that only two nodes can know of is lost. | open, given up |
+| [B465](2465-b465-two-disks-that-undo-a-write-are-believed.md) | Two disks that undo a write are believed. | open, given up |
+| [B466](2466-b466-a-wrong-disk-replaces-one-out-of-sight.md) | A wrong disk replaces one that is out of sight. | open, given up |
+| [B467](2467-b467-ending-the-lag-hid-a-pause.md) | Ending the lag hid a later pause. | fixed |
+| [B468](2468-b468-a-slow-server-stopped-expiry.md) | A server with a slow link stopped expiry. | fixed |
+| [B469](2469-b469-a-slow-leader-stalled-reads.md) | A slow leader stalled reads of expiring cells. | fixed, but for B485 |
+| [B470](2470-b470-a-slow-leader-recovered-late.md) | A slow leader recovered late. | fixed |
+| [B471](2471-b471-claims-lock-each-other-out.md) | Two tokens kept each other from large rows for ever. | fixed |
+| [B472](2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | fixed |
+| [B473](2473-b473-a-limited-token-evicts-itself.md) | A token with a limit evicted its own HTTP writes. | fixed |
+| [B474](2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | fixed |
+| [B475](2475-b475-unmarked-additions.md) | An addition that an older Go client retries counts twice. | open |
+| [B476](2476-b476-idle-connections-cut-uploads.md) | Idle connections cut steady uploads. | fixed |
+| [B477](2477-b477-skipping-a-batch-skips-more.md) | To skip a large batch skipped earlier messages too. | fixed |
+| [B478](2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | fixed |
+| [B479](2479-b479-namesakes-at-one-address.md) | Namesakes at one address dropped retained messages. | fixed |
+| [B480](2480-b480-a-standby-misses-its-notes.md) | A standby missed its notes. | fixed |
+| [B481](2481-b481-flapping-link-ends-bridge.md) | A link that kept failing ended a bridge. | fixed |
+| [B482](2482-b482-letter-outlasts-its-correction.md) | A draft's letter outlasted its correction. | fixed |
+| [B483](2483-b483-letters-miss-a-limit.md) | Letters missed an age limit that had been shorter. | fixed |
+| [B484](2484-b484-outage-ends-the-check-of-case.md) | An outage ended a bridge's check of case. | fixed |
+| [B485](2485-b485-reads-wait-while-a-slow-master-leads.md) | Reads of expiring cells wait while a slow master leads. | open |
+| [B486](2486-b486-noted-twice.md) | A message that was noted twice left a letter. | fixed |
+| [B487](2487-b487-cut-off-standby.md) | A standby that was cut off for 7 days wrote its queue. | fixed |
+| [B488](2488-b488-exports-escaped-letters.md) | Exports escaped letters and digits. | fixed |
+| [B489](2489-b489-paths-of-several-escapes.md) | Paths of several escapes became bytes. | fixed |
+| [B490](2490-b490-an-export-resumed-twice.md) | An export of 0.1.0 could be resumed only once. | fixed |
+| [B491](2491-b491-totals-with-units.md) | Totals with units or a later label became rows. | fixed |
+| [B492](2492-b492-brokers-go-by-address.md) | Brokers are told apart by address alone. | open |
+| [B493](2493-b493-a-damaged-note-passed-for-torn.md) | A damaged note could pass for a torn one. | fixed |
 
 ## From the project's own record
 
@@ -225,46 +341,46 @@ These were gathered by reading the documents, the journal and the tests of 0.1.0
 | bug | what happens | recorded in | state |
 | --- | --- | --- | --- |
 | K1 | A server is paused just as the leader's polls to it slow down. A cell that it stamps is deleted before its age limit, by the delay less 0.25 s. The record admits that this is a choice, and P37 was reworded to allow it. | journal/993, journal/1000, docs/operating/time.md | see B373 |
-| K2 | No checksum spans the way from writer to owner. A relay that damages cells while it merges them, or reports a wrong length that the log has really written, is believed. So a wrong value, or a record that too few nodes have, can be acknowledged. By reading; two like faults were reproduced and fixed. | journal/987, "What is left" | open |
+| K2 | No checksum spans the way from writer to owner. A relay that damages cells while it merges them, or reports a wrong length that the log has really written, is believed. So a wrong value, or a record that too few nodes have, can be acknowledged. By reading; two like faults were reproduced and fixed. | journal/987, "What is left" | see B385 |
 | K3 (rest of B8, B156) | A log has left a node out, one holder undoes its last second, and the other merely boots without its disk. An acknowledged write is lost. With four machines or more a witness could show the loss; that was given up for speed. | journal/710, journal/792 "The limits", docs/design/guarantees.md | see B330 |
 | K4 (rest of B8) | A roll that leaves a node out waits only 5 s for its witnesses. After that only two machines know of it, even in a large cluster, and one disk that undoes its syncs at a power cut, beside an absent holder, loses writes. | journal/890, journal/792 | see B331 |
 | K5 | A sorted file that is damaged in the off-site bucket shows only in a restore. The copy's age stays good and no command reads it through, so a confirmed point may be unrestorable when the site is lost. | journal/983, journal/1025, docs/operating/offsite.md | see B207 |
 | K6 | `tern offsite release` looks only at the present copy. It can succeed while points of a copy that was left for another URL still need the old folder. Deleting that folder, as the manual then allows, breaks them (P95, P96). | journal/983, "What is left" | see B206 |
-| K7 | Of two exact clones, the first to write an off-site point goes on, and may collect the other's points once they are past the history (P96, which nothing checks on real processes). | docs/operating/offsite.md, "Clones" | open |
+| K7 | Of two exact clones, the first to write an off-site point goes on, and may collect the other's points once they are past the history (P96, which nothing checks on real processes). | docs/operating/offsite.md, "Clones" | see B383 |
 | K8 (rest of B20) | A change to a table, backup or token, or a new server's log, is acknowledged without the storage nodes' saved copies after 12 s, or at once if none can be written. It is lost with the masters' disks, though P57 promises every table and acknowledged write. | docs/operating/masters.md, "From a folder that is old" | see B203 |
 | K9 | Settings and drains have no stamp. Those of the last second can be acknowledged, and vanish unnoticed when the masters lose their last revisions. | docs/operating/masters.md "What this does not catch", journal/672 | see B212 |
-| K10 (rest of B21) | After a restore of an outside etcd, servers go on for up to 5 s on the lost timeline. The manual relies on a person stopping them first and raising the revision by a thousand million. | docs/operating/masters.md, "What this does not catch" | open |
+| K10 (rest of B21) | After a restore of an outside etcd, servers go on for up to 5 s on the lost timeline. The manual relies on a person stopping them first and raising the revision by a thousand million. | docs/operating/masters.md, "What this does not catch" | see B404 |
 | K11 (rest of B3) | With `--replaceable-disks`, a rollout onto wrong folders confirms them. Writes made meanwhile are lost if the nodes go back together and those folders are thrown away. | docs/operating/storage.md, journal/730 | see B213 |
-| K12 | With `--trust-ntp`, a wrong source of time deletes live cells, against P37. Outside Linux the kernel is always taken to show NTP. The option is off by default. | docs/operating/time.md, journal/700 | open |
+| K12 | With `--trust-ntp`, a wrong source of time deletes live cells, against P37. Outside Linux the kernel is always taken to show NTP. The option is off by default. | docs/operating/time.md, journal/700 | see B387 |
 | K13 (rest of B145) | Protection is checked only in the command, and only as it begins. A drop that is under way takes rows written after the table was protected, and both APIs can empty a protected table. | journal/645, journal/790, docs/using/cli.md | see B210 |
 | K14 | `tern import --resume` does not notice that the table has been emptied. It goes on from its saved place, so the earlier rows are absent after a reported success. | docs/using/cli.md | see B229 |
-| K15 | The chart's guard against an upgrade that deletes storage nodes' sets sees nothing under `helm rollback` or `helm template` (P104). The volumes stay. By default two copies may share a zone. | journal/1008, docs/operating/kubernetes.md | open |
-| K16 | The upgrade gives an old backup that was made under fast clocks a true lifetime. If the backups' records have no room for that field, it only logs, and a leap of the clocks can delete the backup early (P31). | journal/704 | open |
-| K17 (rest of B11) | A clone takes a file of its original for its own garbage, and deletes it during the week's hold, once in half a million if their writers have one ID. | journal/791 | open |
+| K15 | The chart's guard against an upgrade that deletes storage nodes' sets sees nothing under `helm rollback` or `helm template` (P104). The volumes stay. By default two copies may share a zone. | journal/1008, docs/operating/kubernetes.md | see B405 |
+| K16 | The upgrade gives an old backup that was made under fast clocks a true lifetime. If the backups' records have no room for that field, it only logs, and a leap of the clocks can delete the backup early (P31). | journal/704 | see B388 |
+| K17 (rest of B11) | A clone takes a file of its original for its own garbage, and deletes it during the week's hold, once in half a million if their writers have one ID. | journal/791 | see B384 |
 | K18 | An MQTT bridge that is behind another with the same filters puts back a reading that was deleted, for good, or one that was corrected, for a while. Since 7b173561 that befalls everyone who used `--share`. | journal/1004, journal/1040, docs/using/ingest.md | see B225 |
-| K19 (rest of B1) | A gateway that pauses again and again is waited for only eight beats, after which a cancellation can be read too late. A pause that stops its clock too is not seen. A change that was given up may then land. Later fixes (B112, B40) may cover both; no entry says so. | journal/501 | open |
-| K20 | The manual on the Bigtable API says that a given-up write may be applied later if it "was held up before it reached the gateway", and that a stock client's retry can land after somebody else's write. The guarantees except only HTTP/2 proxies. One of the two is wrong. | docs/using/bigtable.md "What a write's code means", docs/design/guarantees.md | open |
+| K19 (rest of B1) | A gateway that pauses again and again is waited for only eight beats, after which a cancellation can be read too late. A pause that stops its clock too is not seen. A change that was given up may then land. Later fixes (B112, B40) may cover both; no entry says so. | journal/501 | see B402 |
+| K20 | The manual on the Bigtable API says that a given-up write may be applied later if it "was held up before it reached the gateway", and that a stock client's retry can land after somebody else's write. The guarantees except only HTTP/2 proxies. One of the two is wrong. | docs/using/bigtable.md "What a write's code means", docs/design/guarantees.md | see B403 |
 | K21 (rest of B33) | With an outside etcd, a running client follows an older image of the cluster, and reads old data. It compares only revisions, which the copy's leases raise. A test met this with images 3 s old, and was changed to 17 s. | journal/890 "Found on the way", docs/operating/masters.md | see B252 |
-| K22 | The wait that keeps overdue cells from being read ends after 10 s even if no master leads. Cells can then be returned late by as long as etcd had no quorum. By reading. | journal/985, "Left" | open |
-| K23 | A client's cell whose timestamp is from up to 2 s before a failover may stay until 10 s after the masters restart. The oracle allows that, and the manual says that such cells are on time. | journal/1040, journal/994, docs/operating/time.md | open |
-| K24 (rest of B169) | At the upgrade from cluster version 1, after `tern confirm-time`, a value that had been overwritten can come back (P74). | journal/669, docs/operating/operations.md | open |
-| K25 | A server that had just been cut off logged `giving up all tablets`, since the catalog's rows were not those that it had committed. No client saw a wrong answer. Nobody followed up why they differed. | journal/1037, "The stalls" | open |
+| K22 | The wait that keeps overdue cells from being read ends after 10 s even if no master leads. Cells can then be returned late by as long as etcd had no quorum. By reading. | journal/985, "Left" | see B390 |
+| K23 | A client's cell whose timestamp is from up to 2 s before a failover may stay until 10 s after the masters restart. The oracle allows that, and the manual says that such cells are on time. | journal/1040, journal/994, docs/operating/time.md | see B437 |
+| K24 (rest of B169) | At the upgrade from cluster version 1, after `tern confirm-time`, a value that had been overwritten can come back (P74). | journal/669, docs/operating/operations.md | see B438 |
+| K25 | A server that had just been cut off logged `giving up all tablets`, since the catalog's rows were not those that it had committed. No client saw a wrong answer. Nobody followed up why they differed. | journal/1037, "The stalls" | see B386 |
 | K26 (rest of B144) | An import stores what its file did not mean, with no error: a line of totals is a row, and a second header that shares no word with the first is data. `2027010809` with `--time-unit s` is a time in 2034 (P33). | journal/644, journal/791, journal/911 | see B245 |
-| K27 | An import does not compare cells if `TMPDIR` is full, or after 67 million from a pipe. Its counts then include replaced cells, though it says how many it has not checked. | docs/using/cli.md | open |
+| K27 | An import does not compare cells if `TMPDIR` is full, or after 67 million from a pipe. Its counts then include replaced cells, though it says how many it has not checked. | docs/using/cli.md | see B400 |
 | K28 (rest of B151) | Google's Go and Python clients list only the first 60,000 or so tables, with no error, while a cluster may have 100,000. | journal/651, docs/using/bigtable.md | see B374 |
-| K29 | Additions have no idempotency token, so a repeat after an unknown outcome counts twice. A series rounds integers beyond 2^53. Both are documented. | docs/using/bigtable.md, docs/using/queries.md | see B375 |
+| K29 | Additions have no idempotency token, so a repeat after an unknown outcome counts twice. A series rounds integers beyond 2^53. Both are documented. | docs/using/bigtable.md, docs/using/queries.md | see B375 and B401 |
 | K30 | `SampleRowKeys` silently leaves out the unflushed rows of a server that takes over 2 s to answer. | journal/608, docs/using/bigtable.md | see B253 |
 | K31 (rest of B90) | A revoked token goes on working at a node that cannot reach etcd: at a server for its lease, or until the masters return if all are down; and for a master's metrics and profiles. P70 says 2 s, with no exception. | docs/operating/security.md, journal/590 | see B260 |
-| K32 | Memory that no budget counts: an entry of a `MutateRows` under 256 KiB can be made to swell fifty times; ordinary blocks of scans; several copies of a row of 256 MiB (P65). A small write can swell to 256 MiB. | docs/using/limits.md "Not covered", docs/operating/security.md | open |
-| K33 (rest of B117) | One table's admin can make etcd's log hold twice its bound and more. A transaction whose condition fails is in the log and is not counted. | journal/617 | open |
+| K32 | Memory that no budget counts: an entry of a `MutateRows` under 256 KiB can be made to swell fifty times; ordinary blocks of scans; several copies of a row of 256 MiB (P65). A small write can swell to 256 MiB. | docs/using/limits.md "Not covered", docs/operating/security.md | see B436 |
+| K33 (rest of B117) | One table's admin can make etcd's log hold twice its bound and more. A transaction whose condition fails is in the log and is not counted. | journal/617 | see B409 |
 | K34 | A table's admin can lift its size limit by dropping it and making it again. Tablets that move or recover are not counted. A token's rate was never checked under faults, nor on a large cluster. | docs/operating/quotas.md, journal/1029, journal/1018 | see B275 |
-| K35 (rest of B146) | A table that `tern backup restore` makes from one instance's backup can be read, changed and deleted through every instance. | journal/790, docs/operating/backups.md | open |
+| K35 (rest of B146) | A table that `tern backup restore` makes from one instance's backup can be read, changed and deleted through every instance. | journal/790, docs/operating/backups.md | see B408 |
 | K36 | Stated as not defended: one `node.pem` gives away the cluster, and cannot be revoked; the chart gives all pods one; nothing at rest is encrypted; tokens never expire; calls are not audited; floods from many hosts; a bridge's `/metrics` is open to all. | docs/operating/security.md, docs/operating/kubernetes.md, docs/using/ingest.md | features, and not bugs |
 | K37 | Under full load a restarted storage node took 22 s to 10.6 minutes to be ready. A power cut of all stopped service for 7.5 minutes, and calls failed for 4.5 (P10, P46). The cause is unknown, and no stacks were taken. | journal/1037, runs.md §29 | see B276 |
 | K38 | In that run one storage node never rejoined, and one was declared lost while it was starting. `tern check` passed for every checker, and then found 57 problems, of which seven were looked at (P52). | journal/1037 | open |
 | K39 | With 2,000 writers, three of four runs of 1,000 nodes collapsed with no fault: requests passed a minute, servers were fenced, and rows were not checked. One run passed after the changes, with a worst batch of 44 s where writes go direct again at 45. None has run since the fixes of B193 and B195. | journal/942, journal/943, journal/1021 | open |
 | K40 | 90 servers with 300,000 tablets on a crowded machine failed before any fault: etcd starved, and leases lapsed. It was not followed up. | journal/942, "Smaller runs" | open |
-| K41 | `tern recover-master` by the manual, after the masters were stopped in turn, gave no serving cluster: the folder lacked one revision. Neither way out was then tried. The check met the same, and was changed to allow it (P57). | journal/1038, runs.md §15 and §18 | open |
+| K41 | `tern recover-master` by the manual, after the masters were stopped in turn, gave no serving cluster: the folder lacked one revision. Neither way out was then tried. The check met the same, and was changed to allow it (P57). | journal/1038, runs.md §15 and §18 | see B302 |
 | K42 | A server that was frozen through a whole upgrade neither exited nor logged for 60 s after waking. The cause is unknown. | journal/1000 | open |
 | K43 (rest of B184) | While two nodes of a log cannot replay their journals, its recovery waits, though the third may have every record. A damaged record within the mark leaves a hole that only `tern check` finds. | journal/684, "Cost" | open |
 | K44 (rest of B187) | With a large catalog, flushes before a trim still timed out in two of three runs after the fix, though only for half a minute. Logs grow meanwhile. | journal/687 | open |
@@ -274,11 +390,11 @@ These were gathered by reading the documents, the journal and the tests of 0.1.0
 | K48 | If another program takes the last byte of all storage disks, writes in flight hang, and nothing can be dropped or recovered. | docs/operating/storage.md, "Full disks" | open |
 | K49 | One tablet that is not served, or one unreadable file, stops all off-site points. After a cold start the first point takes minutes. A collection holds all objects' names in the leader's memory, unmeasured at size. | journal/966, journal/983 | open |
 | K50 | A server that logs faster than it uploads stops all off-site points, and all collection. The copy became 216 s old in the only full run (P93). | journal/1025 | open |
-| K51 | The record of the time only grows. Every read walks it, and every copy and vote carries it. Thousands of steps were never tried. | journal/793, journal/920, journal/985, journal/1000 | open |
-| K52 (rest of B108) | A volume's listing must fit 320 MiB and 10 s, or it is never repaired. A large cluster with an unserved tablet cannot have all its files checked. | journal/608 | open |
-| K53 (rest of B164) | The trial of a bucket does not find a limit on the size of a request. Such a bucket is adopted for good, and large files then cannot be flushed. | journal/664, "Cost" | open |
-| K54 | A deleted label skips the upgrade's wait for old nodes. With a damaged one, that had let a lone master raise the version among old nodes, with no way back. | journal/795 | open |
-| K55 | `tern remove-master` waits only 6 s for nodes to learn the new members, and does not ask them. A node that has not could be cut off when the old masters go. | journal/337 | open |
+| K51 | The record of the time only grows. Every read walks it, and every copy and vote carries it. Thousands of steps were never tried. | journal/793, journal/920, journal/985, journal/1000 | see B389 |
+| K52 (rest of B108) | A volume's listing must fit 320 MiB and 10 s, or it is never repaired. A large cluster with an unserved tablet cannot have all its files checked. | journal/608 | see B431 |
+| K53 (rest of B164) | The trial of a bucket does not find a limit on the size of a request. Such a bucket is adopted for good, and large files then cannot be flushed. | journal/664, "Cost" | see B423 |
+| K54 | A deleted label skips the upgrade's wait for old nodes. With a damaged one, that had let a lone master raise the version among old nodes, with no way back. | journal/795 | see B452 |
+| K55 | `tern remove-master` waits only 6 s for nodes to learn the new members, and does not ask them. A node that has not could be cut off when the old masters go. | journal/337 | see B424 |
 | K56 | A stock Bigtable client without keepalive hangs for 15 minutes after its gateway returns at a new address (P79). The check was given keepalive, and the manual's settings were never tried. | runs.md §23, journal/790, docs/using/bigtable.md | open |
 | K57 | A server that stopped for 2 s of every 2.7 kept tablets after 30 s, and was not fenced (P87). The cause is unknown. | runs.md §29 | open |
 | K58 | Nothing moves tablets off a machine that is merely slow, and wide writes end up to 21 s after their tablets are back. | journal/942, journal/943 | open |
@@ -287,10 +403,10 @@ These were gathered by reading the documents, the journal and the tests of 0.1.0
 | K61 (rest of B130) | At SIGTERM a write can still end as unknown, against P45. Without TLS a trial had 11 resets, which were not traced. | journal/630, docs/operating/tablets.md | open |
 | K62 | After a lag of expiry, compaction goes by a tablet's longest lag, and a tablet that is ahead takes each server-stamped row as a transaction, perhaps for months. Neither was measured. | journal/796, "What is left" | open |
 | K63 | Garbage in a bucket outlasts its bounds (P39) if the cluster reboots whole each week and has over 8,192 such files. | journal/791 | open |
-| K64 | Kubernetes restarts a server that exits with code 3, which must stay down because its masters may be a copy. The chart has never run on Kubernetes, the units never under systemd, and the arm64 program never at all. | journal/1008, docs/operating/kubernetes.md | open |
+| K64 | Kubernetes restarts a server that exits with code 3, which must stay down because its masters may be a copy. The chart has never run on Kubernetes, the units never under systemd, and the arm64 program never at all. | journal/1008, docs/operating/kubernetes.md | see B406 |
 | K65 | The changelog still has its line on MQTT bridges twice, once without the warning, though 6f447577 and two entries say that it is mended. | CHANGELOG.md "From cluster version 4", journal/1038, journal/1040 | fixed |
 | K66 | The guarantees still quote the run on eleven machines as the latest: no recovery over 44 s. The later run had one of 450 s. | docs/design/guarantees.md "The promises", journal/1037 | fixed |
-| K67 | The dashboard misses the first error of each kind, since a labelled counter first appears at 1. | journal/995 | open |
+| K67 | The dashboard misses the first error of each kind, since a labelled counter first appears at 1. | journal/995 | see B449 |
 | K68 | It failed once, and the message was lost. The cause is inferred: an idle server holds 3 to 5 MB more for a moment, and why is not recorded. The test now takes the median of five readings (305a41f5), with the same limits. | journal/978 | open |
 | K69 | Failed once on a crowded machine: the symptom is K42. | journal/1000 | open |
 | K70 | Its S3 server passed the client's 5 s under the race detector. Nothing was done. | journal/1033 | open |
@@ -314,9 +430,9 @@ These were gathered by reading the documents, the journal and the tests of 0.1.0
 | K88 (rest of B170) | The masters' records and the storage nodes' copies are put back, and all reboot. Expired cells return. | journal/793, 798 | a stated limit |
 | K89 (was B25, B38, B139) | After every machine was off, cells expire late by the outage. | journal/700 | a stated limit |
 | K90 (rest of B144) | An import reads `bin\x86` as a byte. | journal/791, 795 | see B376 |
-| K91 | Two nodes of a volume lose the same data, two disks lie about a sync, or the bucket loses a file. | docs/design/guarantees.md | open |
+| K91 | Two nodes of a volume lose the same data, two disks lie about a sync, or the bucket loses a file. | docs/design/guarantees.md | see B393 |
 | K92 | All masters lose their disks, or no majority works. The cluster waits. | docs/design/guarantees.md | a stated limit |
-| K93 | The off-site copy's age understates if clocks are set back while all masters are off. | docs/design/guarantees.md | open |
-| K94 (rest of B197) | A flood of cancelled calls holds up its connection's writes, if headers pass 1 KiB or no call has succeeded yet. | journal/697 | open |
-| K95 | `TestExpiryUnderRandomClocks` once saw a client's cell 7 s later than is allowed, when the masters restarted 1 s after a reboot of all with clocks 6.7 s behind. | seed 403065005304 | open |
+| K93 | The off-site copy's age understates if clocks are set back while all masters are off. | docs/design/guarantees.md | see B407 |
+| K94 (rest of B197) | A flood of cancelled calls holds up its connection's writes, if headers pass 1 KiB or no call has succeeded yet. | journal/697 | see B435 |
+| K95 | `TestExpiryUnderRandomClocks` once saw a client's cell 7 s later than is allowed, when the masters restarted 1 s after a reboot of all with clocks 6.7 s behind. | seed 403065005304 | see B430 |
 | K96 | B203's fix changed `TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed`, which no longer requires the trim. A companion that does failed its one run, before B301's fix: the logs would not seal. | here | open |

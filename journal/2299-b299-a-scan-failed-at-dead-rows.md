@@ -14,7 +14,7 @@ A merge that has yielded nothing for a second yields a mark, which names the row
 
 Ending the inner merge with an error was considered. The outer one would then have had to stop its other layers at that key.
 
-An independent test of the first fix found that each key of a multi-get began with new patience, and that each rule version doubled the time to a mark. Both are mended, and `mergeiter` has a test for each.
+An independent test of the first fix found that each key of a multi-get began with new patience, and that each rule version doubled the time to a mark. Both are mended, and `mergeiter` has a test for each. A second test found the first fault again in nested merges. The first cure for that gave all levels one patience, and the model's scans never ended.
 
 One row is still read in one answer, however many dead cells it has.
 

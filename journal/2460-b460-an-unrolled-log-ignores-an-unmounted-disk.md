@@ -20,3 +20,7 @@ Waiting only if the third copy is shorter would miss this case, and would wait b
 ## Test
 
 `sim.TestBugALogThatCouldNotRollIgnoresAnUnmountedDisk` is expected to fail.
+
+## Cost
+
+None.

@@ -15,3 +15,7 @@ No disk in sight has heard of the segment.
 ## Test
 
 `sim.TestBugASegmentThatOnlyTwoNodesCanKnowOfIsLost` is expected to fail.
+
+## Cost
+
+None.

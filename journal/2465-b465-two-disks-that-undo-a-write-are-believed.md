@@ -15,3 +15,7 @@ Neither disk shows a sign of the loss.
 ## Test
 
 `sim.TestBugTwoDisksThatUndoAWriteAreBelieved` is expected to fail.
+
+## Cost
+
+None.

@@ -15,3 +15,7 @@ The node sees just what it would after a real replacement.
 ## Test
 
 `store.TestBugAWrongDiskReplacesOneThatIsOutOfSight` is expected to fail.
+
+## Cost
+
+None.

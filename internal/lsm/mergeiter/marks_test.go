@@ -38,15 +38,22 @@ func TestBugAMarkPassesThroughNestedMergesAtOnce(t *testing.T) {
 }
 
 func TestBugDeadKeysShareOnePatience(t *testing.T) {
-	patience := new(block.Patience)
-	for key := range 10 {
-		cells := mergeiter.New(t.Context(), []mergeiter.Layer{{Cursor: &deadRows{key, key + 1}}}, mergeiter.Options{Patience: patience})
-		s, err := cells.Next()
-		if cells.Close(); s.Mark {
-			return
-		} else if !errors.Is(err, io.EOF) {
-			t.Fatal(err)
+	for _, nested := range []bool{false, true} {
+		patience, marked := new(block.Patience), false
+		for key := range 10 {
+			var cells block.Cursor = &deadRows{key, key + 1}
+			if nested {
+				cells = mergeiter.New(t.Context(), []mergeiter.Layer{{Cursor: cells}}, mergeiter.Options{Patience: patience.Inner()})
+			}
+			cells = mergeiter.New(t.Context(), []mergeiter.Layer{{Cursor: cells}}, mergeiter.Options{Patience: patience})
+			s, err := cells.Next()
+			if cells.Close(); err != nil && !errors.Is(err, io.EOF) {
+				t.Fatal(err)
+			}
+			marked = marked || s.Mark
+		}
+		if !marked {
+			t.Errorf("nested %v: ten dead keys gave no mark", nested)
 		}
 	}
-	t.Error("ten dead keys gave no mark")
 }

@@ -167,6 +167,9 @@ func (r *rig) scanByMarks(v *View, set keys.Set, reverse bool) (cells []cell.Cel
 		if reverse {
 			rest = keys.Range{End: keys.After(rest.Start)}
 		}
+		if rest.Covers(set[0]) && rest.Covers(set[len(set)-1]) {
+			r.Fatalf("a mark leaves all of %v to do", set)
+		}
 		return append(cells, r.scanByMarks(v, set.Intersect(rest), reverse)...)
 	}
 	return cells

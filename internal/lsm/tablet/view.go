@@ -213,9 +213,11 @@ func (v *View) layers(ctx context.Context, list []Slice, ruleVersion int, r keys
 	}
 	layers := make([]mergeiter.Layer, 0, len(list)+len(v.buffers))
 	if earlier > 0 {
-		inner := v.layers(ctx, list[:earlier], ruleVersion-1, r, o)
+		below := o
+		below.Patience = o.Patience.Inner()
+		inner := v.layers(ctx, list[:earlier], ruleVersion-1, r, below)
 		judged := mergeiter.New(ctx, inner,
-			mergeiter.Options{Rules: v.edition.rules(ruleVersion-1, v.horizon), Reverse: o.Reverse, Account: o.Account, Patience: o.Patience.Fresh()})
+			mergeiter.Options{Rules: v.edition.rules(ruleVersion-1, v.horizon), Reverse: o.Reverse, Account: o.Account, Patience: below.Patience})
 		layers = append(layers, mergeiter.Layer{Cursor: judged, Versions: true})
 	}
 	drops := dropsWithin(v.edition.Drops, r)

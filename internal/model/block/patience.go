@@ -13,14 +13,18 @@ type Patience struct {
 	fetches int       // Since something was yielded.
 	since   time.Time // Of the second of those.
 	overAt  []byte    // The row at which the limit had passed.
+	inner   *Patience
 }
 
-// Fresh returns another with the same limit.
-func (p *Patience) Fresh() *Patience {
+// Inner returns that of the cursors from which p's cursors read.
+func (p *Patience) Inner() *Patience {
 	if p == nil {
 		return nil
 	}
-	return &Patience{Limit: p.Limit}
+	if p.inner == nil {
+		p.inner = &Patience{Limit: p.Limit}
+	}
+	return p.inner
 }
 
 // Yielded starts again.
