@@ -12,6 +12,8 @@ B282's fix gave proxies a whole redirect, though its padding alone gets the shor
 
 curl always gets the short, padded redirect. The detection of proxies is gone.
 
+An independent test then found that nginx turns the short redirect into a reset of an HTTP/2 stream, so `curl -L` wrote 0 of 20, as before B282's fix. The detection of proxies had prevented that. It stays out, since a failure is better than a success that wrote nothing.
+
 ## Test
 
 `e2e.TestBugCurlCannotWriteThroughABalancingProxy` now also runs curl without `-L`. By hand, 150 writes each went through nginx, HAProxy and Go's proxy, and without `-L` curl failed behind all three.

@@ -174,7 +174,7 @@ func isLabelledTotals(fields [][]byte, key []byte) bool {
 		if f = bytes.TrimSpace(f); len(f) == 0 || isDigit(f[len(f)-1]) {
 			continue
 		}
-		namesLine := i == first || bytes.HasPrefix(key, f) || bytes.Contains(key, f) && bytes.Contains(bytes.ToLower(f), []byte("tota"))
+		namesLine := i == first || beginsWithWord(key, f) || bytes.Contains(key, f) && bytes.Contains(bytes.ToLower(f), []byte("tota"))
 		if namesLine && totalLabel.Match(f) {
 			return slices.ContainsFunc(fields, isAmount)
 		}
@@ -209,3 +209,10 @@ func (c *columns) hasSums(fields [][]byte) bool {
 func (e *entries) beginsAnotherFile() bool {
 	return e.mayBeHeader() && !slices.ContainsFunc(e.fields, func(f []byte) bool { return shapeOf(f) == number })
 }
+
+func beginsWithWord(key, word []byte) bool {
+	rest, begins := bytes.CutPrefix(key, word)
+	return begins && !wordGoesOn.Match(rest)
+}
+
+var wordGoesOn = regexp.MustCompile(`^\w`)
