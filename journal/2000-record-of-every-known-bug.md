@@ -311,9 +311,9 @@ Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others 
 | [B469](2469-b469-a-slow-leader-stalled-reads.md) | A slow leader stalled reads of expiring cells. | fixed, but for B485 |
 | [B470](2470-b470-a-slow-leader-recovered-late.md) | A slow leader recovered late. | fixed |
 | [B471](2471-b471-claims-lock-each-other-out.md) | Two tokens kept each other from large rows for ever. | fixed |
-| [B472](2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | fixed |
+| [B472](2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | partly fixed |
 | [B473](2473-b473-a-limited-token-evicts-itself.md) | A token with a limit evicted its own HTTP writes. | fixed |
-| [B474](2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | fixed |
+| [B474](2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | partly fixed |
 | [B475](2475-b475-unmarked-additions.md) | An addition that an older Go client retries counts twice. | open |
 | [B476](2476-b476-idle-connections-cut-uploads.md) | Idle connections cut steady uploads. | fixed |
 | [B477](2477-b477-skipping-a-batch-skips-more.md) | To skip a large batch skipped earlier messages too. | fixed |
@@ -333,6 +333,7 @@ Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others 
 | [B491](2491-b491-totals-with-units.md) | Totals with units or a later label became rows. | fixed |
 | [B492](2492-b492-brokers-go-by-address.md) | Brokers are told apart by address alone. | open |
 | [B493](2493-b493-a-damaged-note-passed-for-torn.md) | A damaged note could pass for a torn one. | fixed |
+| [B494](2494-b494-the-oracle-and-a-move-that-is-put-off.md) | The oracle of expiry missed a move forward that was put off. | fixed |
 
 ## From the project's own record
 
