@@ -132,3 +132,19 @@ func TestBugAnOutageAtTheFirstMessageDoesNotEndTheCheckOfCase(t *testing.T) {
 	b.until("it is settled", func() bool { return b.written()+int(b.metric(`tern_ingest_set_aside_total{reason="bad"}`)) == 1 })
 	testkit.Equal(t, "the messages that are written", b.written(), 0)
 }
+
+// B484.
+func TestBugABridgeWritesIfItsTableIsSlowToRead(t *testing.T) {
+	t.Parallel()
+	mosquitto := startMosquitto(t, "", "")
+	r, _ := newWriteOnlyRig(t)
+	lines := []string{"key,r:old"}
+	for i := range 60 {
+		lines = append(lines, fmt.Sprintf("k%d,x", i))
+	}
+	r.tern("import readings %s", writeFile(t, t.TempDir(), "old.csv", strings.Join(lines, "\n")+"\n")).exits(0)
+	r.tern("token create slow --read readings --write readings,readings-dead-letters --rows-per-second 7 --out slow").exits(0)
+	b := r.bridge("%s --token-file slow", mosquitto.command())
+	r.send(mosquitto.publisher(), "a", 1, "new")
+	b.until("it is written", func() bool { return b.written() == 1 })
+}

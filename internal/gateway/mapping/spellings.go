@@ -40,12 +40,15 @@ type columns map[string][]string
 
 // CompareWith has the mapping refuse a field whose column a family of the table has only in another case, unless SetCase has settled that.
 // It must come before the first record, at which it reads the table. If that fails, as with a token that may only write, rows with capitals have a note.
-// The read is made through persist, which may repeat it.
+// The read is made through persist, which may repeat it. A repeat gets twice the time of the longest try, since a token's limit or large rows can make it slow.
 func (m *Mapping) CompareWith(ctx context.Context, table *tern.Table, family string, persist func(read func() error) error) {
 	if m.spellings.sample = nil; m.spellings.chosen == ByFormat {
 		m.spellings.sample = sync.OnceValues(func() (found columns, err error) {
+			timeout := sampleTimeout
 			err = persist(func() (err error) {
-				found, err = sampleColumns(ctx, table, family)
+				began := time.Now()
+				found, err = sampleColumns(ctx, table, family, timeout)
+				timeout = max(timeout, 2*time.Since(began))
 				return err
 			})
 			return found, err
@@ -53,8 +56,8 @@ func (m *Mapping) CompareWith(ctx context.Context, table *tern.Table, family str
 	}
 }
 
-func sampleColumns(ctx context.Context, table *tern.Table, family string) (columns, error) {
-	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+func sampleColumns(ctx context.Context, table *tern.Table, family string, timeout time.Duration) (columns, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	ofFamily := tern.Chain(tern.InFamily(family), tern.Newest(1), tern.FirstCells(sampledColumns))
 	filter := tern.Chain(tern.Interleave(ofFamily, tern.FirstCells(1)), tern.StripValues()) // Every row counts towards the limit.
