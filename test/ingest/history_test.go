@@ -240,3 +240,24 @@ func TestBugANewSessionAtANewAddressPutsBackRetainedReadings(t *testing.T) {
 		testkit.KnownBug(t, 492)("the deleted reading is back")
 	}
 }
+
+// B478.
+func TestBugAWiderFilterDoesNotLetAReplayPutBackAReading(t *testing.T) {
+	t.Parallel()
+	const replay = "ingest replay readings --key {device}#{time} --time-zone UTC"
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	setAside := func(filter string) {
+		b := r.bridge("%s", mosquitto.commandFor("--client-id fleet --topic "+filter))
+		b.until("it is a letter", func() bool { return b.metric(`tern_ingest_set_aside_total{reason="bad"}`) > 0 })
+		b.stop()
+	}
+	testkit.Check(t, mosquitto.publisherTo("fleet/", true)(t.Context(), reading("a", "2027-01-08 09:00", `"old"`)))
+	setAside("fleet/+")
+	r.tern(replay).exits(0)
+	r.tern("delete readings a%s", nineInKey).exits(0)
+	setAside("fleet/#")
+	r.tern(replay).exits(1)
+	testkit.Equal(t, "the readings after a replay", r.having("old"), 0)
+	r.tern(replay + " --overwrite").exits(0)
+	testkit.Equal(t, "the readings after --overwrite", r.having("old"), 1)
+}

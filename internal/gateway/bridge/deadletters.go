@@ -91,6 +91,9 @@ func (b *Bridge) setAside(ctx context.Context, r round) (badRun int, _ error) {
 					"None is lost: each is in table %s, or still with the broker. Mend the flags or, to set them all aside, give --max-bad 0",
 					badRun, m.where(), why, b.DeadLetters)
 			}
+			if m.Retained && b.session.hadBefore(m.Topic) && !strings.HasPrefix(why.Error(), writtenBefore) {
+				why = fmt.Errorf("%s%w", writtenBefore, why) // Its first letter may have been replayed.
+			}
 		}
 		if len(m.Value) > cell.MaxValueBytes {
 			return 0, fmt.Errorf("the message from %s has %d bytes, and no cell can hold over %d: remove it at the broker", m.where(), len(m.Value), cell.MaxValueBytes)
