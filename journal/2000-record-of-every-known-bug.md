@@ -317,7 +317,7 @@ Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others 
 | [B475](2475-b475-unmarked-additions.md) | An addition that an older Go client retries counts twice. | open |
 | [B476](2476-b476-idle-connections-cut-uploads.md) | Idle connections cut steady uploads. | fixed |
 | [B477](2477-b477-skipping-a-batch-skips-more.md) | To skip a large batch skipped earlier messages too. | fixed |
-| [B478](2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | fixed |
+| [B478](2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | partly fixed |
 | [B479](2479-b479-namesakes-at-one-address.md) | Namesakes at one address dropped retained messages. | fixed |
 | [B480](2480-b480-a-standby-misses-its-notes.md) | A standby missed its notes. | fixed |
 | [B481](2481-b481-flapping-link-ends-bridge.md) | A link that kept failing ended a bridge. | fixed |
