@@ -18,6 +18,8 @@ A mark in the header would break other readers. To ask for a flag at every escap
 
 `transfer.TestBugAPathIsNotImportedAsAByte`, and `transfer.TestAFlagSettlesWhetherAFieldIsAPathOrBytes` in place of a test that asserted the guess.
 
+`TestAFlagSettlesWhetherAFieldIsAPathOrBytes` replaced `TestAPathThatIsAlsoTheUsualSpellingOfAByteIsTheByteUnlessLiteral`, which asserted the bug.
+
 ## Cost
 
 Earlier exports, dumps and `scan --json` of binary data can need `--escaped`, which their bad lines name. A doubtful field is four times as long in an export, and cannot be read by eye.

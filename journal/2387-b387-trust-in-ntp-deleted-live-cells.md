@@ -18,6 +18,8 @@ It could not be made safe: a day's outage and a source that is a day ahead leave
 `sim.TestBugAWrongSourceOfTimeDeletesLiveCells`, which lost the cell without the fix. It replaces the test that the setting counts an outage.
 The other tests of the setting keep their assertions under new names, and the oracle of pauses now judges every cluster in running time.
 
+It replaced `TestTrustInNTPCountsAnOutageOnlyIfTheKernelsShowIt`. Four others now run without the setting, and are named for the outage: `TestTrustInNTPDoesNotTakeAnEarlierPauseForPartOfAnOutage`, `TestTrustInNTPExpiresNoCellThatWasStampedAfterTheOutage`, `TestTrustInNTPKeepsAWriteThatLeftNoTrace` and `TestTrustInNTPShortensNoLifeOfAPausedServersCell`.
+
 ## Cost
 
 A cluster that had the setting expires cells late after a power cut, until `tern confirm-time --expire`. Scripts and programs that name the setting must drop it.

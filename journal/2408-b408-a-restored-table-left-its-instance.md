@@ -16,6 +16,8 @@ It takes its backup's by default, as a table from the off-site copy always did. 
 
 `e2e.TestBugARestoredTableStaysInItsInstance`, which replaces the test of the warning.
 
+It replaced `TestARestoreSaysThatItsTableLeavesTheInstance`, which asserted the bug.
+
 ## Cost
 
 Bigtable clients of other instances no longer see such a table.
