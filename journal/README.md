@@ -897,3 +897,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2470](2470-b470-a-slow-leader-recovered-late.md) B470: a slow leader recovered late
 - [2485](2485-b485-reads-wait-while-a-slow-master-leads.md) B485: reads of expiring cells wait while a slow master leads
 - [2494](2494-b494-the-oracle-and-a-move-that-is-put-off.md) B494: the oracle of expiry missed a move forward that was put off
+- [2505](2505-b505-two-tests-of-rolls-failed-by-chance.md) B505: two tests of rolls failed by chance

@@ -426,32 +426,45 @@ func TestARollThatLeavesANodeOutWaitsForSlowWitnesses(t *testing.T) {
 	onStage(t, s, func(st *stage) {
 		st.put("a", "old")
 		log := ids.Log{Writer: st.openSegment().File.Writer}
-		var missed sync.Map
-		var told, toldFirst atomic.Int64
+		var missed, answered sync.Map
+		var unaware atomic.Pointer[[]*node] // Of the nodes beside the holders, when the first holder was told.
 		defer st.always(world.Lose, func(s world.Step) bool {
-			if s.What != "store.remember" || s.Host != st.owner.Host {
+			if s.What != "store.remember" {
 				return false
 			}
 			segments, err := registry.New(st.Store()).Segments(st.ctx, log)
 			if err != nil || !segments[len(segments)-1].LeavesOut() {
 				return false
 			}
-			if slices.ContainsFunc(segments[len(segments)-1].Holders[:], func(h registry.Holder) bool { return h.Name == s.To.Name }) {
-				toldFirst.CompareAndSwap(0, 1+told.Load())
+			holders := slices.DeleteFunc(segments[len(segments)-1].Holders[:], func(h registry.Holder) bool { return h.Run == 0 })
+			holds := func(name string) bool {
+				return slices.ContainsFunc(holders, func(h registry.Holder) bool { return h.Name == name })
+			}
+			switch {
+			case s.Host != st.owner.Host:
+				if s.To == st.owner.Host || holds(s.To.Name) { // A holder may have passed the request on.
+					answered.Store(s.Host, true)
+				}
+				return false
+			case holds(s.To.Name):
+				zones := slices.Concat(st.zoneOf(st.named(holders[0].Name)), st.zoneOf(st.named(holders[1].Name)))
+				unaware.CompareAndSwap(nil, new(slices.DeleteFunc(zones, func(n *node) bool {
+					_, knows := answered.Load(n.Host)
+					return knows || holds(n.Name)
+				})))
 				return false
 			}
 			_, again := missed.LoadOrStore(s.To, true)
-			if again {
-				told.Add(1)
-			}
 			return !again
 		})()
 		defer toEach(st.zoneOf(st.stores[1]), (*node).freeze)()
 		for began := time.Now(); time.Since(began) < 7*time.Second; time.Sleep(50 * time.Millisecond) {
 			st.put("a", "new")
 		}
-		if got := toldFirst.Load() - 1; got != 2 {
-			t.Errorf("%d other nodes knew of the roll, and one beside each holder should", got)
+		if got := unaware.Load(); got == nil {
+			t.Error("no holder was told of a roll")
+		} else if len(*got) > 0 {
+			t.Errorf("%v did not know of the roll, and one beside each holder should", *got)
 		}
 	})
 }

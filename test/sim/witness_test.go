@@ -18,10 +18,19 @@ func (st *stage) enlist(stores int) {
 	lease, err := st.registry.NewLease(ctx, time.Minute)
 	st.must(err)
 	for i := len(st.stores); i < stores; i++ {
-		st.must(st.registry.PutStore(ctx, lease, registry.Store{Name: fmt.Sprint("far", i), Lost: true, Pins: true}))
+		far := registry.Store{Name: fmt.Sprint("far", i), Lost: true, Pins: true}
+		far.Condition.Failure = "it has no disk" // Or it would be given volumes while the lease lasts.
+		st.must(st.registry.PutStore(ctx, lease, far))
 	}
 	lease.Release()
 	time.Sleep(time.Second)
+	volumes, err := st.registry.Volumes(ctx)
+	st.must(err)
+	for _, v := range volumes {
+		if slices.ContainsFunc(v.Stores[:], func(name string) bool { return strings.HasPrefix(name, "far") }) {
+			st.t.Fatalf("volume %d is on %v", v.ID, v.Stores)
+		}
+	}
 }
 
 // With a node paused and none to name, a write may wait for its log's next call to etcd. That took 600 ms here, and 1.5 s beside 1,000 nodes.
