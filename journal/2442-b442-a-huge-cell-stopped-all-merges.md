@@ -16,7 +16,7 @@ Giving the room back after each huge cell was considered. A parked block can hea
 
 ## Test
 
-`tablet.TestBugAMergeOfAHugeCellStopsAllOthers`.
+[B458](2458-b458-merges-of-large-cells-take-turns.md) has replaced this fix and its test.
 
 ## Cost
 

@@ -128,8 +128,9 @@ type merger struct {
 	sifted        bool      // The last cell that was taken went through it.
 	spent         cell.Cell // Scratch for skip.
 	dead          int
-	out           block.Block // Gathers the cells that are not passed on.
-	large         bool        // out has grown past maxPooledBytes.
+	out           block.Block  // Gathers the cells that are not passed on.
+	parked        *block.Block // Of one cell, which comes after those and is passed on unread.
+	large         bool         // out has grown past maxPooledBytes.
 
 	memory charge.Buffer // For the copies of the largest span so far.
 }
@@ -152,6 +153,7 @@ func (m *merger) close() {
 	}
 	clear(m.sources)
 	m.memory.Drop()
+	m.parked = nil
 	m.ctx, m.sources, m.ready, m.dry = nil, m.sources[:0], m.ready[:0], m.dry[:0]
 	if !m.large && m.out.Size() <= maxPooledBytes {
 		mergers.Put(m)
@@ -166,6 +168,10 @@ func (m *merger) next() (block.Span, error) {
 		m.out.Reset()
 	}
 	for m.out.Len() == 0 || len(m.dry) == 0 && m.out.Size() < gatherBytes {
+		if b := m.parked; b != nil { // Its source is dry, so nothing has been gathered since.
+			m.parked = nil
+			return block.Span{Block: b, To: 1}, nil
+		}
 		if err := m.refill(); err != nil {
 			return block.Span{}, err
 		}
@@ -375,6 +381,10 @@ func (m *merger) cleanEnd(s *source, end int) int {
 }
 
 func (m *merger) gather(s *source, end int) error {
+	if s.span.Block.Parked() {
+		m.parked = m.take(s, end).Block
+		return nil
+	}
 	if err := s.span.Block.Load(); err != nil {
 		return err
 	}

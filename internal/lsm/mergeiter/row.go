@@ -19,11 +19,19 @@ type Skipper interface {
 	Skip(c *cell.Cell, wholeRow bool)
 }
 
+// loadUnlessParked leaves a parked cell's value where it is, since the cell is judged by its keys.
+func loadUnlessParked(b *block.Block) error {
+	if b.Parked() {
+		return nil
+	}
+	return b.Load()
+}
+
 // sift puts a source's cells before end through the garbage filter. If it is only
 // finishing a row, it stops as soon as the rest may be clean.
 func (m *merger) sift(s *source, end int) error {
 	b := s.span.Block
-	if err := b.Load(); err != nil {
+	if err := loadUnlessParked(b); err != nil {
 		return err
 	}
 	finishing := m.garbageFilter.inRow(s.row)
@@ -60,7 +68,7 @@ func (m *merger) mergeRow() (clean int, _ error) {
 			}
 		}
 		b := s.span.Block
-		if err := b.Load(); err != nil {
+		if err := loadUnlessParked(b); err != nil {
 			return 0, err
 		}
 		s.cell.Value = b.PutValue(s.span.From)
@@ -130,9 +138,12 @@ func (m *merger) cleanRun(s, second *source) int {
 
 // offer reports false if it is time to skip.
 func (m *merger) offer(s *source) bool {
-	if m.garbageFilter.Keep(&s.cell, s.age) && (m.keepDeletes || s.cell.Kind == cell.Put) {
+	switch kept := m.garbageFilter.Keep(&s.cell, s.age) && (m.keepDeletes || s.cell.Kind == cell.Put); {
+	case kept && s.span.Block.Parked():
+		m.parked = s.span.Block
+	case kept:
 		m.out.Add(&s.cell)
-	} else if m.out.Len() == 0 {
+	case m.out.Len() == 0:
 		m.dead++
 	}
 	return m.garbageFilter.useless < minSkipCells

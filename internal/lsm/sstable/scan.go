@@ -26,8 +26,6 @@ const (
 
 	// bulkReadBytes holds any partition that has no outsize cells.
 	bulkReadBytes = 4 << 20
-	// A block of over hugeBytes has one cell, and is read by itself.
-	hugeBytes = bulkReadBytes
 )
 
 // ScanOptions says how to scan.
@@ -43,9 +41,8 @@ type ScanOptions struct {
 	Handover *Handover
 	// Account, if not nil, is charged for large blocks.
 	Account *charge.Account
-	// Turn, unless it is nil, has a capacity of one and is shared by the scans of a merge. Each holds it, by sending, to open a huge
-	// block, and then parks that. So the merge holds only the huge value that it is copying, at the price of reading it twice.
-	Turn chan struct{}
+	// Room, unless it is nil, has the scan park each large cell, so that only a Writer ever holds its value.
+	Room Room
 	// Patience is for the merge that the scan is part of.
 	Patience *block.Patience
 }
@@ -71,7 +68,7 @@ func (c *Cache) newCursor(ctx context.Context, s Section, r keys.Range, o ScanOp
 		stats:     o.Stats,
 		wanted:    o.Wanted,
 		handover:  o.Handover,
-		turn:      o.Turn,
+		room:      o.Room,
 		readBytes: firstReadBytes,
 	}
 	if o.Bulk {
@@ -92,7 +89,7 @@ type cursor struct {
 	reverse bool
 	stats   *ReadStats
 	wanted  *cell.Bounds
-	turn    chan struct{}
+	room    Room
 
 	handover *Handover
 	handed   extent // Of the block, if that is to be left in the handover.
@@ -224,10 +221,6 @@ func (c *cursor) startWalk(rows keys.Range, backward bool) {
 
 // advance takes one step towards the next cells.
 func (c *cursor) advance() error {
-	if c.turn != nil && c.block != nil && c.block.Size() > hugeBytes {
-		c.block = nil
-		c.memory.Shed()
-	}
 	w := &c.walk
 	switch {
 	case c.top == nil:
@@ -309,8 +302,16 @@ func (c *cursor) openBlock() error {
 // getBlock makes c.block that of e, with at least its rows loaded.
 func (c *cursor) getBlock(e *entry) error {
 	c.handed = extent{}
-	if c.turn != nil && e.length() > hugeBytes {
-		return c.parkBlock(e)
+	if c.room != nil && e.length() > bulkReadBytes {
+		if c.noWait {
+			return errWouldWait
+		}
+		leave, err := c.room(e.length())
+		if err != nil {
+			return err
+		}
+		defer leave()
+		defer c.dropWindow()
 	}
 	if left := c.handover.take(c.resident, c.key(e.extent)); left != nil && c.planned == (extent{}) {
 		c.releaseBlock()
@@ -326,34 +327,22 @@ func (c *cursor) getBlock(e *entry) error {
 	if c.handover.wants(e) {
 		c.handed = e.extent
 	}
+	if c.room != nil && isLargeCell(c.block) {
+		return c.block.Park(func() ([]byte, error) { return c.readAgain(e.extent) })
+	}
 	return nil
 }
 
-// parkBlock is getBlock for a huge block: see ScanOptions.Turn.
-func (c *cursor) parkBlock(e *entry) error {
-	if c.noWait {
-		return errWouldWait
+// readAgain returns a parked block, which is still in the window unless it is too large for one.
+func (c *cursor) readAgain(at extent) ([]byte, error) {
+	if at.length() <= bulkReadBytes {
+		return c.read(at, at, block.Verify)
 	}
-	c.turn <- struct{}{}
-	defer func() {
-		c.dropWindow()
-		c.memory.Shed()
-		<-c.turn
-	}()
-	c.block = new(block.Block)
-	if err := c.open(c.block, e, false, func() extent { return e.extent }); err != nil {
-		return err
+	encoded := make([]byte, at.length())
+	if err := c.fill(encoded, at, block.Verify); err != nil {
+		return nil, c.explain(at, err)
 	}
-	return c.block.Park(func() ([]byte, error) {
-		if err := c.memory.Fit(c.block.Size(), blockCopies); err != nil {
-			return nil, err
-		}
-		encoded := make([]byte, e.length())
-		if err := c.fill(encoded, e.extent, block.Verify); err != nil {
-			return nil, c.explain(e.extent, err)
-		}
-		return encoded, nil
-	})
+	return encoded, nil
 }
 
 // readAhead extends at over the blocks that the walk needs next and lacks. In a

@@ -51,6 +51,8 @@ type Writer struct {
 	BoundQualifiers bool
 	// PartOf, if not nil, is the suffix of a section that these cells are cut from. They may be too few to show it.
 	PartOf *TimeSuffix
+	// Room is that of the scans that the cells come from, if they have any.
+	Room Room
 
 	fast      bool  // As in a Layout.
 	cellBytes int64 // Of the blocks written so far, before compression.
@@ -108,16 +110,20 @@ func (w *Writer) Add(s block.Span) error {
 	if w.err != nil || s.From == s.To {
 		return w.err
 	}
-	whole := w.takesWhole(s)
-	if whole {
-		w.err = s.Block.LoadKeys()
+	if isLargeCell(s.Block) {
+		w.err = w.addLargeCell(s)
+		return w.err
+	}
+	var encoded []byte
+	if w.takesWhole(s) {
+		encoded, w.err = s.Block.Encoded(), s.Block.LoadKeys()
 	} else {
 		w.err = s.Block.Load()
 	}
 	if w.err != nil {
 		return w.err
 	}
-	return w.add(s, whole)
+	return w.add(s, encoded)
 }
 
 // AddAll adds the cells that a cursor has left.
@@ -136,7 +142,9 @@ func (w *Writer) AddAll(cells block.Cursor) error {
 	}
 }
 
-func (w *Writer) add(s block.Span, whole bool) error {
+// add is given the span's encoding if that is to be a block of the section.
+func (w *Writer) add(s block.Span, encoded []byte) error {
+	whole := encoded != nil
 	if whole && w.pendingBytes > 0 {
 		w.finishBlock(false)
 	}
@@ -180,7 +188,7 @@ func (w *Writer) add(s block.Span, whole bool) error {
 		w.stats.addQualifiers(s)
 	}
 	if whole {
-		w.writeBlock(s.Block, s.Block.Encoded(), false)
+		w.writeBlock(s.Block, encoded, false)
 	} else {
 		w.pending.AddSpan(block.Span{Block: s.Block, From: uncopied, To: s.To})
 	}

@@ -149,7 +149,7 @@ func (v *View) Compact(ctx context.Context, job Job, out Output) (Compacted, err
 	if ruleVersion < c.RuleVersion {
 		done.horizon = c.retired(ruleVersion).Horizon
 	}
-	section := sectionOptions{merging: true, noFilters: c.NoBloomFilters}
+	section := sectionOptions{merging: true, noFilters: c.NoBloomFilters, room: v.t.env.roomForMerge(ctx)}
 	backfill, rewrites, deletedAt := int64(0), 0, int64(0)
 	for _, s := range inputs {
 		backfill, rewrites = max(backfill, s.Backfill), max(rewrites, s.Rewrites+1)
@@ -161,16 +161,14 @@ func (v *View) Compact(ctx context.Context, job Job, out Output) (Compacted, err
 		largest := slices.MaxFunc(inputs, func(a, b Slice) int { return cmp.Compare(a.Bytes, b.Bytes) })
 		section.partOf, backfill = largest.Suffix, 0
 	}
-	account, release := v.t.env.mergeAccount(ctx)
-	defer release()
 	write := func(cuts []int64) error {
 		done.Outputs = nil
 		for _, p := range passes(cuts, keepDeletes) {
-			o := ScanOptions{Bulk: true, Wanted: p.puts, Account: account, Turn: make(chan struct{}, 1)}
+			o := ScanOptions{Bulk: true, Wanted: p.puts, Room: section.room}
 			if p.puts != nil && !p.deletes && (job.Thorough || inputs[0].RuleVersion < ruleVersion) {
 				o.Wanted = c.needed(p.puts) // A rule version's last judgement must be exact.
 			}
-			cells := mergeiter.New(ctx, v.layers(ctx, inputs, ruleVersion, v.t.r, o), mergeiter.Options{Rules: rules, KeepDeletes: p.deletes, Account: account})
+			cells := mergeiter.New(ctx, v.layers(ctx, inputs, ruleVersion, v.t.r, o), mergeiter.Options{Rules: rules, KeepDeletes: p.deletes})
 			s, wrote, err := v.t.env.writeSection(p.filter(cells), rules, out, section)
 			if err != nil {
 				return err

@@ -3,16 +3,17 @@ package tablet
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/terntables/tern/internal/base/parallel"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
@@ -91,33 +92,103 @@ func TestBugMergesOfHugeCellsTakeTurns(t *testing.T) {
 	})
 }
 
-func TestBugAMergeOfAHugeCellStopsAllOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, 1<<20)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
-		add := func(ctx context.Context, bytes int64) error {
-			account, release := r.env.mergeAccount(ctx)
-			t.Cleanup(release)
-			return account.Add(bytes)
-		}
-		r.check(add(ctx, 1<<30))
-		r.check(add(ctx, 70<<20))
-		if err := add(WithoutWaitingForRoom(ctx), 1<<30); !errors.Is(err, ErrNoMergeRoom) {
-			t.Errorf("a second merge of huge cells got %v", err)
-		}
-	})
+// slowFile takes an hour for each MiB, either in Write or in Pace.
+type slowFile struct {
+	*file
+	inWrite bool
+	owed    time.Duration
+}
+
+func (f *slowFile) Write(p []byte) (int, error) {
+	if f.owed += time.Duration(len(p)) * (time.Hour >> 20); f.inWrite {
+		_ = f.Pace()
+	}
+	return f.file.Write(p)
+}
+
+func (f *slowFile) Pace() error {
+	time.Sleep(f.owed)
+	f.owed = 0
+	return nil
 }
 
 func TestBugAMergeKeepsItsRoomAfterItsHugeCell(t *testing.T) {
-	r := newRig(t, 1<<20)
-	first, release := r.env.mergeAccount(t.Context())
-	defer release()
-	r.check(first.Add(1 << 30))
-	first.Drop(1 << 30)
-	second, release := r.env.mergeAccount(WithoutWaitingForRoom(t.Context()))
-	defer release()
-	if err := second.Add(150 << 20); errors.Is(err, ErrNoMergeRoom) {
-		testkit.KnownBug(t, 458)("a merge of large cells got: %v", err)
+	const huge = 24
+	for name, c := range map[string]struct {
+		files   [][]int // The MiB of each cell.
+		inWrite bool
+		begin   time.Duration // Of the second merge.
+		wait    time.Duration // The most that it may.
+	}{
+		"after the cell":        {files: [][]int{{huge, 1, 1}}, inWrite: true, begin: (huge + 1) * time.Hour},
+		"before a parked cell":  {files: [][]int{{1, 1}, {huge}}, inWrite: true, begin: time.Minute},
+		"between cells":         {files: [][]int{{huge, huge}}, inWrite: true, begin: time.Minute, wait: huge * time.Hour},
+		"while a cell is paced": {files: [][]int{{huge}}, begin: time.Minute},
+		"many smaller cells":    {files: slices.Repeat([][]int{{3}}, 16), inWrite: true, begin: time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, 1<<20)
+				long, short := r.openPlain(), r.openPlain()
+				for i, sizes := range c.files {
+					for j, size := range sizes {
+						r.apply(long, hugeCell(fmt.Sprint(i, j), i+j, size<<20))
+					}
+					r.flush(long)
+				}
+				r.apply(short, hugeCell("row", 0, huge<<20))
+				r.flush(short)
+				merge := func(tab *Tablet, out Output) {
+					v := tab.View(r.pos)
+					defer v.Close()
+					if _, err := v.Compact(t.Context(), Job{To: len(v.Contents().Slices)}, out); err != nil {
+						t.Error(err)
+					}
+				}
+				slow, prompt := &slowFile{file: r.create(), inWrite: c.inWrite}, r.create()
+				var running sync.WaitGroup
+				defer running.Wait()
+				running.Go(func() { merge(long, slow) })
+				time.Sleep(c.begin)
+				began := time.Now()
+				if merge(short, prompt); time.Since(began) > c.wait {
+					t.Errorf("a merge of one cell waited %v for another", time.Since(began))
+				}
+			})
+		})
+	}
+}
+
+// Large cells pass through a merge unread, among small ones that it gathers.
+func TestAMergeKeepsLargeAndSmallCellsInOrder(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		r := newRig(t, 1<<20)
+		tab := r.openPlain()
+		const inputs = 4
+		for range inputs {
+			for range 30 {
+				c := hugeCell(fmt.Sprint(random.IntN(12)), random.Int(), []int{1, 10, 100, 300 << 10}[random.IntN(4)])
+				switch c.Timestamp = random.Int64N(4); random.IntN(12) {
+				case 0:
+					c = cell.Cell{Row: c.Row, Kind: cell.DeleteRow}
+				case 1, 2, 3:
+					clear(c.Value)
+				}
+				r.apply(tab, c)
+			}
+			r.flush(tab)
+		}
+		before := tab.View(r.pos)
+		done, err := before.Compact(t.Context(), Job{From: int(seed % 2), To: inputs, Cuts: []int64{1, 3}[:seed%3]}, r.create())
+		r.check(err)
+		contents, took := tab.Contents().WithCompacted(tab.r, done)
+		tab.Install(contents, nil)
+		after := tab.View(r.pos)
+		if !took || !reflect.DeepEqual(r.scan(before, everything, false), r.scan(after, everything, false)) {
+			t.Errorf("seed %d: the merge changed the cells, or was not taken", seed)
+		}
+		before.Close()
+		after.Close()
 	}
 }

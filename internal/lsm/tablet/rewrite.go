@@ -88,6 +88,7 @@ func (f *Frozen) Write(ctx context.Context, out Output) (Slice, bool, error) {
 type sectionOptions struct {
 	merging, noFilters bool
 	partOf             *sstable.TimeSuffix
+	room               sstable.Room
 }
 
 // writeSection appends the cells to out, and closes them. They have been judged by the rules.
@@ -96,13 +97,20 @@ func (e *Env) writeSection(cells block.Cursor, rules mergeiter.Rules, out Output
 	offset := out.Size()
 	w := e.cache.NewWriter(out, out.Name(), offset)
 	w.Merging, w.NoFilters, w.PartOf, w.Fine = o.merging, o.noFilters, o.partOf, e.Fine
-	w.Blocks = e.Memtables.BlockVersion()
+	w.Blocks, w.Room = e.Memtables.BlockVersion(), o.room
 	aging := Contents{Families: rules.Families}.Retention() > 0
 	w.BoundQualifiers = aging
+	paced, isPaced := out.(Paced)
+	if isPaced {
+		cells = pacedCursor{cells, paced}
+	}
 	if err := w.AddAll(cells); err != nil {
 		return Slice{}, false, err
 	}
 	length, stats, err := w.Finish()
+	if isPaced && err == nil {
+		err = paced.Pace()
+	}
 	if err != nil || length == 0 {
 		return Slice{}, false, err
 	}

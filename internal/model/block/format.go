@@ -248,6 +248,14 @@ func (b *Block) Park(fetch func() ([]byte, error)) error {
 	return nil
 }
 
+// Parked reports whether Park has left the values behind, though they may have been loaded since.
+func (b *Block) Parked() bool { return b.fetch != nil }
+
+// Unload lets go of the values of a parked block again.
+func (b *Block) Unload() {
+	b.values, b.missing = column{count: b.count}, missingValues
+}
+
 func (b *Block) load(leave missing) error {
 	if b.fetch != nil {
 		values, err := b.fetch()

@@ -135,7 +135,7 @@ func (p *Pacer) Begin(task workclass.Task, hasTime func() bool) *Merge {
 	return &Merge{pacer: p, task: task, hasTime: hasTime, rested: time.Now()}
 }
 
-// Wait comes before each write of so many bytes.
+// Wait comes after so many bytes have been written.
 func (m *Merge) Wait(ctx context.Context, bytes int) error {
 	p := m.pacer
 	for bytes > 0 {

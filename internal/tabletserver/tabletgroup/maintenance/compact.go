@@ -3,7 +3,6 @@ package maintenance
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -172,25 +171,13 @@ func (m *Manager) compactInBackground() {
 			m.merges.Add(1)
 			running.Go(func() {
 				_, err := m.compact(batch, false)
-				if errors.Is(err, tablet.ErrNoMergeRoom) {
-					defer m.putOff(batch)()
-				} else if m.group.Report("compacting", err); err != nil {
+				if m.group.Report("compacting", err); err != nil {
 					_ = backoff.Sleep(m.ctx, failurePause)
 				}
 				m.merges.Add(-1)
 				m.compactDue.Raise()
 			})
 		}
-	}
-}
-
-// putOff reserves the tablet of a batch whose merge has failed. The result waits until it may try again.
-func (m *Manager) putOff(batch []*Tablet) (wait func()) {
-	batch = slices.DeleteFunc(batch, func(t *Tablet) bool { return !t.merging.failed.Load() || !t.merging.tryReserve() })
-	return func() {
-		_ = backoff.Sleep(m.ctx, replanEvery)
-		unreserve(batch)
-		m.compactDue.Raise()
 	}
 }
 
@@ -356,11 +343,7 @@ func (m *Manager) compactOne(t *Tablet, everything bool, out *Output, paced *pac
 	if err != nil {
 		return tablet.Compacted{}, err
 	}
-	ctx := m.ctx
-	if !everything {
-		ctx = tablet.WithoutWaitingForRoom(ctx)
-	}
-	return view.Compact(ctx, plan.Job, pacedFile{file, m.ctx, paced})
+	return view.Compact(m.ctx, plan.Job, &pacedFile{file, m.ctx, paced, file.Size()})
 }
 
 // takeMerged reports whether it has changed anything.

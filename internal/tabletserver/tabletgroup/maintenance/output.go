@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 
+	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/internal/tabletserver/pacing"
@@ -57,11 +58,16 @@ type pacedFile struct {
 	*files.Writer
 	ctx   context.Context
 	merge *pacing.Merge
+	paced int64 // The size that has been waited for.
 }
 
-func (f pacedFile) Write(data []byte) (int, error) {
-	if err := f.merge.Wait(f.ctx, len(data)); err != nil {
-		return 0, err
+var _ tablet.Paced = (*pacedFile)(nil)
+
+func (f *pacedFile) Pace() error {
+	written := f.Size() - f.paced
+	if written == 0 {
+		return nil
 	}
-	return f.Writer.Write(data)
+	f.paced += written
+	return f.merge.Wait(f.ctx, int(written))
 }
