@@ -10,16 +10,16 @@ Kafka keeps an offset by the topic's name, and those of 0.1.0 have no ID.
 
 ## Fix
 
-None is possible for 0.1.0's offsets. In one history a bridge read two messages of this topic, and committed 2. In another it read two of an earlier topic, and its commit landed late.
-The broker holds the same in both, and so does the table if a user has deleted the two rows. To read from the start would put those back.
-One proposal was to read up to such an offset and only compare, leaving letters. But an offset that an operator has moved has no ID either, so no batch could then be skipped (B477).
-Each upgraded bridge would also read its topic's whole retention before its first new message.
-Before Kafka 2.8, a commit could carry a digest of its last message in place of the ID. That has not been tried.
+The offsets of 0.1.0 have a member's ID for metadata, and an operator's have none. So the two can be told apart, which an earlier attempt had missed, and a batch can still be skipped (B477).
+For the first kind, the bridge reads the 100 messages before the offset and looks for them in the table. If they are there, it commits the offset again with the topic's ID.
+If not, either the topic is another or the rows were changed. To read from the start would undo those changes, so it exits and names both ways on.
+
+A broker without topic IDs is refused unless the bridge has `--trust-offsets`. A digest in each commit would not help there: a running bridge would still miss a topic that is made again and outgrows its offset.
 
 ## Test
 
-`ingest.TestBugAnOffsetThatNamesNoTopicIsBelieved`, which is expected to fail.
+`ingest.TestBugAnOffsetThatNamesNoTopicCountsOnlyIfTheTableBearsItOut` and `kafka.TestBugABrokerWithoutTopicIDsIsRefused`. The first replaces `TestBugAnOffsetThatNamesNoTopicIsBelieved`, whose offset had no metadata, unlike those of 0.1.0.
 
 ## Cost
 
-None.
+One start with `--trust-offsets` after an upgrade, if the token may not read or the last rows were changed. A new topic whose 100 messages before the offset are all in the table passes for the old one.

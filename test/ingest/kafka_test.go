@@ -186,15 +186,33 @@ func TestBugToSkipALargeBatchSkipsNothingElse(t *testing.T) {
 	r.bridge("%s", command).until("it is past the batch", func() bool { return r.having("last") == 1 })
 }
 
-// B425. The offset is as 0.1.0 may have committed it for an earlier topic of the name.
-func TestBugAnOffsetThatNamesNoTopicIsBelieved(t *testing.T) {
+// B425. The offsets are as 0.1.0 commits them, with its member ID for metadata.
+func TestBugAnOffsetThatNamesNoTopicCountsOnlyIfTheTableBearsItOut(t *testing.T) {
 	t.Parallel()
 	kafka, r := startKafka(t, kafkaOptions{}), newSmallRig(t)
-	r.send(kafka.publish, "a", 3, "a")
-	late := kadm.Offsets{"fleet": {0: {Topic: "fleet", At: 2, LeaderEpoch: -1}}}
-	kafka.until("the offset is committed", func() bool { return kadm.NewClient(kafka.client).CommitAllOffsets(t.Context(), "g", late) == nil })
-	r.bridge("%s --group g", kafka.command()).until("all is committed", func() bool { return kafka.committed("g") == 3 })
-	if n := r.having("a"); n < 3 {
-		testkit.KnownBug(t, 425)("%d of 3 messages are written", n)
+	inherit := func(group string, offset int64) (command string) {
+		old := kadm.Offsets{"fleet": {0: {Topic: "fleet", At: offset, LeaderEpoch: -1, Metadata: "tern-8d1f6c0e-52b7-4a39-9c11-07e5b2a4d6f3"}}}
+		kafka.until("the offset is committed", func() bool { return kadm.NewClient(kafka.client).CommitAllOffsets(t.Context(), group, old) == nil })
+		return kafka.command() + " --timeout 2m --group " + group
 	}
+	r.send(kafka.publish, "a", 3, "draft")
+	r.send(kafka.publish, "a", 3, "a")
+	r.tern("%s", inherit("earlier", 2)).exits(1, "it lacks the message", "--trust-offsets", "a new --group")
+	r.tern("%s", inherit("longer", 7)).exits(1, "the partition ends at 6")
+	b := r.bridge("%s", inherit("new", 0))
+	b.until("all is written", func() bool { return r.having("a") == 3 })
+	b.stop()
+
+	r.send(kafka.publish, "b", 1, "b")
+	goesOn := func(command string) {
+		b := r.bridge("%s", command)
+		b.until("it writes", func() bool { return b.written() > 0 })
+		b.stop("Wrote 1 message.")
+	}
+	goesOn(inherit("upgraded", 6))
+	r.tern("delete readings a0" + nineInKey).exits(0)
+	command := inherit("deleted", 6)
+	r.tern("%s", command).exits(1, "it lacks the message at fleet/0/000000000003")
+	goesOn(command + " --trust-offsets")
+	testkit.Equal(t, "the rows that were not deleted", r.having("a"), 2)
 }

@@ -96,6 +96,7 @@ from their start. Bridges with the same flags share the partitions.
 	cmd.Flags().StringVar(&k.Mechanism, "sasl", "plain", "the `MECHANISM` for --username: plain, scram-sha-256 or scram-sha-512")
 	group := cmd.Flags().String("group", "", "the consumer `GROUP` (default: one for this cluster and table)")
 	cmd.Flags().IntVar(&k.MaxBatchMiB, "max-batch-mib", kafka.DefaultBatchMiB, "stop at a producer's batch that takes over `N` MiB once it is decompressed")
+	cmd.Flags().BoolVar(&k.TrustOffsets, "trust-offsets", false, "go on from offsets that may be those of an earlier topic of the name")
 	secure := cmd.Flags().Bool("tls", false, "speak TLS to the brokers, as --broker-ca and --broker-cert also ask")
 	f, login := addBridge(cmd), addBrokerLogin(cmd)
 	return a.bridgeCommand(cmd, f, func(table string) (bridge.Options, subscribe, error) {
@@ -118,6 +119,7 @@ from their start. Bridges with the same flags share the partitions.
 			if *group == "" {
 				k.Layout, k.Letters = digest(b.Layout()), digest(b.DeadLetters)
 			}
+			k.CheckStored = b.CheckStored
 			return kafka.Open(ctx, k)
 		}, errors.Join(err, tlsErr, passwordErr)
 	})

@@ -49,6 +49,10 @@ type Options struct {
 	Layout, Letters string
 	// MaxBatchMiB bounds a producer's batch once it is decompressed. Zero means DefaultBatchMiB.
 	MaxBatchMiB int
+	// TrustOffsets has offsets believed though nothing says which topic of the name they are for.
+	TrustOffsets bool
+	// CheckStored is [bridge.Bridge.CheckStored].
+	CheckStored func(context.Context, []bridge.Message) error
 
 	TLS                           *tls.Config
 	Username, Password, Mechanism string
@@ -124,7 +128,7 @@ func reach(ctx context.Context, broker *kgo.Broker) error {
 func (s *Source) clientOptions() ([]kgo.Opt, error) {
 	options := []kgo.Opt{
 		kgo.SeedBrokers(s.Brokers...), kgo.ClientID(s.clientID()), kgo.Dialer(s.dial), kgo.BrokerMaxReadBytes(maxAnswerBytes),
-		kgo.ConsumeTopics(s.Topics...), kgo.FetchMaxBytes(fetchBytes), kgo.MetadataMinAge(time.Second),
+		kgo.FetchMaxBytes(fetchBytes), kgo.MetadataMinAge(time.Second),
 		kgo.MetadataMaxAge(lagEvery),                      // So soon is a new partition found.
 		kgo.FetchMaxWait(500 * time.Millisecond),          // A partition that is newly assigned waits for the fetch in progress.
 		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), // A repeat does no harm, and a gap would.
@@ -168,7 +172,7 @@ func (s *Source) Receive(ctx context.Context) (bridge.Batch, error) {
 		if err == nil || ctx.Err() != nil || m.fit.Err() == nil {
 			return batch, err
 		}
-		if why := context.Cause(m.fit); errors.Is(why, errRival) {
+		if why := m.refusal(); why != nil {
 			return batch, why
 		}
 		s.Log.Warn("joining the group anew", "why", context.Cause(m.fit))

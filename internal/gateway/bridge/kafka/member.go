@@ -69,7 +69,7 @@ func (s *Source) join() error {
 	m := &member{Source: s, stop: stop, committing: semaphore.NewWeighted(1), topicIDs: map[string]topicID{}, tenures: map[partition]*tenure{}}
 	m.inflater.bounded, m.inflater.maxBytes = bounded, maxBytes
 	m.fit, m.retire = context.WithCancelCause(life)
-	options = append(options, kgo.WithContext(life), kgo.WithDecompressor(&m.inflater), kgo.WithHooks(m, &m.inflater))
+	options = append(options, kgo.ConsumeTopics(s.Topics...), kgo.WithContext(life), kgo.WithDecompressor(&m.inflater), kgo.WithHooks(m, &m.inflater))
 	if s.Group != "" {
 		options = append(options, kgo.ConsumerGroup(s.Group), kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatEvery),
 			kgo.BlockRebalanceOnPoll(), // So a record is given the tenure that it was fetched in.
@@ -87,6 +87,14 @@ func (s *Source) join() error {
 
 // OnNewClient implements [kgo.HookNewClient], which comes before any other call from the client.
 func (m *member) OnNewClient(client *kgo.Client) { m.client = client }
+
+// refusal returns why the member has retired, if a new one would fare no better.
+func (m *member) refusal() error {
+	if why := context.Cause(m.fit); errors.Is(why, errRival) || errors.Is(why, errUnproven) {
+		return why
+	}
+	return nil
+}
 
 // receive fails if the member is no longer fit.
 func (m *member) receive(ctx context.Context) (bridge.Batch, error) {
@@ -170,9 +178,7 @@ func (m *member) batchOf(fetches kgo.Fetches) bridge.Batch {
 		}
 		for _, r := range p.Records {
 			if !r.Attrs.IsControl() {
-				messages = append(messages, bridge.Message{
-					Topic: r.Topic, Value: r.Value, Key: r.Key, Time: r.Timestamp, Partition: r.Partition, Offset: r.Offset, Tenure: &t.Tenure,
-				})
+				messages = append(messages, messageOf(r, &t.Tenure))
 			}
 		}
 		last := p.Records[len(p.Records)-1]
@@ -187,6 +193,10 @@ func (m *member) batchOf(fetches kgo.Fetches) bridge.Batch {
 		}
 		m.acked.Add(1)
 	}}
+}
+
+func messageOf(r *kgo.Record, in *bridge.Tenure) bridge.Message {
+	return bridge.Message{Topic: r.Topic, Value: r.Value, Key: r.Key, Time: r.Timestamp, Partition: r.Partition, Offset: r.Offset, Tenure: in}
 }
 
 // handOver first lets the batches under way finish, so that the next owner repeats none. If the cluster is down, it does not wait for it.

@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/parallel"
 )
 
 // topicID tells a topic from an earlier one of its name. It is zero if the broker does not say.
@@ -33,10 +34,15 @@ func (m *member) metadata(topic string) string {
 	return url.Values{topicIDField: {m.topicIDs[topic].String()}, layoutField: {m.Layout}, lettersField: {m.Letters}}.Encode()
 }
 
+// fieldOf returns a field of some metadata. Another program's has none.
+func fieldOf(metadata, field string) string {
+	fields, _ := url.ParseQuery(metadata)
+	return fields.Get(field)
+}
+
 // differs reports whether a field of some metadata and a value are both known, and are not the same.
 func differs(metadata, field, value string) bool {
-	fields, _ := url.ParseQuery(metadata) // Another program's has none.
-	return value != "" && fields.Get(field) != "" && fields.Get(field) != value
+	return value != "" && cmp.Or(fieldOf(metadata, field), value) != value
 }
 
 // isForeign reports whether an offset with this metadata is of another topic than the one that has the name now.
@@ -77,6 +83,11 @@ func (m *member) checkTopics(ctx context.Context, topics []string) error {
 		if topic.ErrorCode != 0 && (err == nil || errors.Is(err, kerr.UnknownTopicOrPartition)) { // The others say more.
 			err = kerr.ErrorForCode(topic.ErrorCode)
 		}
+		if topic.ErrorCode == 0 && topic.TopicID == (topicID{}) && !m.TrustOffsets {
+			m.retire(fmt.Errorf("the broker gives topics no IDs, as Kafka before 2.8 does not, so %w. "+
+				"Give --trust-offsets, and a new --group whenever you make a topic again", errUnproven))
+			return errUnproven
+		}
 		if topic.Topic != nil {
 			m.noteID(*topic.Topic, topic.TopicID)
 		}
@@ -94,6 +105,7 @@ func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.Offs
 		return err
 	}
 	memberID, _ := m.client.GroupMetadata()
+	taken, inherited := map[partition]*tenure{}, []partition(nil)
 	for _, topic := range fetched.Topics {
 		for _, p := range topic.Partitions {
 			t := &tenure{memberID: memberID, next: kgo.EpochOffset{Epoch: p.LeaderEpoch, Offset: p.Offset}, committed: p.Offset}
@@ -102,12 +114,30 @@ func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.Offs
 			} else if m.isRivals(metadata) {
 				m.retire(errRival)
 				return errRival
+			} else if fieldOf(metadata, topicIDField) == "" {
+				t.committed = -1 // So it is committed again, with the ID.
+				// Kafka's tools commit no metadata, and an operator who moves a group means the topic that is there.
+				if metadata != "" && !m.TrustOffsets {
+					inherited = append(inherited, partition{topic.Topic, p.Partition})
+				}
 			}
-			m.mu.Lock()
-			m.end(partition{topic.Topic, p.Partition})
-			m.tenures[partition{topic.Topic, p.Partition}] = t
-			m.mu.Unlock()
+			taken[partition{topic.Topic, p.Partition}] = t
 		}
+	}
+	err := parallel.Try(ctx, comparedPartitions, inherited, func(ctx context.Context, p partition) error {
+		return m.checkInherited(ctx, p, taken[p].next.Offset)
+	})
+	if errors.Is(err, errUnproven) {
+		m.retire(err)
+	}
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for p, t := range taken {
+		m.end(p)
+		m.tenures[p] = t
 	}
 	return nil
 }

@@ -46,10 +46,7 @@ func (m *member) awaitLook(ctx context.Context) error {
 	for pause := new(backoff.Backoff); joins && !m.hasLooked.Load() && m.fit.Err() == nil; {
 		joins = pause.Wait(ctx) == nil
 	}
-	if errors.Is(context.Cause(m.fit), errRival) {
-		return errRival
-	}
-	return nil
+	return m.refusal()
 }
 
 // isRivals reports whether an offset is that of a rival, which may be down. A bridge whose mapping has been mended keeps its dead letters.
