@@ -25,8 +25,8 @@ groups:
 
       - alert: TernRequestsFailing
         expr: |
-          sum by (instance) (rate(tern_call_errors_total{method=~"write|read", error="failed"}[5m]))
-            > 0.05 * sum by (instance) (rate(tern_call_seconds_count{method=~"write|read"}[5m]))
+          sum by (instance) (rate(tern_call_errors_total{method=~"write|relay.deliver|read|reduce", error="failed"}[5m]))
+            > 0.05 * sum by (instance) (rate(tern_call_seconds_count{method=~"write|relay.deliver|read|reduce"}[5m]))
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -92,7 +92,7 @@ groups:
           summary: "{{ $labels.instance }} cannot merge files as fast as they come, and slows its writers. Add servers."
 
       - alert: TernWritesSlow
-        expr: histogram_quantile(0.99, rate(tern_call_seconds_bucket{method="write"}[5m])) > 1
+        expr: histogram_quantile(0.99, sum without (method) (rate(tern_call_seconds_bucket{method=~"write|relay.deliver"}[5m]))) > 1
         for: 10m
         labels: {severity: warning}
         annotations:

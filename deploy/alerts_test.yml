@@ -108,3 +108,16 @@ tests:
       - {series: 'tern_cluster_repairs', values: 0x59 1 9000-10x59}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing", alertname="TernRepairsStuck"}[2h])', eval_time: 2h, exp_samples: []}
+
+  - name: trouble with relayed writes or reductions alone
+    interval: 1m
+    input_series:
+      - {series: 'tern_call_seconds_count{method="relay.deliver", instance="a"}', values: 0+1000x20}
+      - {series: 'tern_call_errors_total{method="relay.deliver", error="failed", instance="a"}', values: 0+500x20}
+      - {series: 'tern_call_seconds_count{method="reduce", instance="b"}', values: 0+1000x20}
+      - {series: 'tern_call_errors_total{method="reduce", error="failed", instance="b"}', values: 0+500x20}
+      - {series: 'tern_call_seconds_bucket{method="relay.deliver", instance="c", le="1"}', values: 0+500x20}
+      - {series: 'tern_call_seconds_bucket{method="relay.deliver", instance="c", le="5"}', values: 0+1000x20}
+      - {series: 'tern_call_seconds_bucket{method="relay.deliver", instance="c", le="+Inf"}', values: 0+1000x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing", alertname=~"TernRequestsFailing|TernWritesSlow"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 3}]}

@@ -898,3 +898,9 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2485](2485-b485-reads-wait-while-a-slow-master-leads.md) B485: reads of expiring cells wait while a slow master leads
 - [2494](2494-b494-the-oracle-and-a-move-that-is-put-off.md) B494: the oracle of expiry missed a move forward that was put off
 - [2505](2505-b505-two-tests-of-rolls-failed-by-chance.md) B505: two tests of rolls failed by chance
+- [2497](2497-b497-the-commit-step-was-written-three-times.md) B497: a drop of other rows refused relayed writes
+- [2498](2498-b498-an-owner-short-of-memory-held-up-its-group.md) B498: an owner that was short of memory held up its relay group
+- [2499](2499-b499-relayed-writes-were-never-bulk-work.md) B499: relayed writes were never bulk work
+- [2500](2500-b500-damage-was-reported-as-busy.md) B500: damage under an update was reported as busy
+- [2501](2501-b501-the-client-gave-up-at-the-limit-of-a-recovery.md) B501: the client gave up at the very limit of a recovery
+- [2502](2502-b502-alerts-ignored-relayed-writes.md) B502: two alerts ignored relayed writes and reductions

@@ -14,7 +14,7 @@ import (
 
 // How long a call whose context has no deadline goes on without progress.
 const (
-	// timeout outlasts the recovery of a server, or a restart of the cluster.
+	// timeout is the longest that the recovery of a server, or a restart of the cluster, may take.
 	timeout = time.Minute
 	// firstTimeout applies until some node has answered: the likeliest causes
 	// are a wrong address and a cluster that nobody has started.
@@ -93,7 +93,7 @@ func (c *Client) pause(ctx context.Context, r *retry, err error) error {
 	} else if r.since.IsZero() {
 		r.since = time.Now()
 	}
-	limit, failure := timeout, errs.From(err)
+	limit, failure := timeout+firstTimeout, errs.From(err) // After a recovery, the new server has yet to be found.
 	if !c.directory.Reached() {
 		limit = firstTimeout
 	}

@@ -287,3 +287,15 @@ func TestAnOlderServerAppliesNoEntryOfAResumedWriteTwice(t *testing.T) {
 		}
 	})
 }
+
+// B501.
+func TestAWriteWithNoDeadlineOutlastsTheLongestRecovery(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *wiretest.Cluster, table *client.Table) {
+		testkit.Check(t, errors.Join(table.Write(t.Context(), puts("a", "old"), nil)...))
+		owner := c.Owner("a")
+		c.Kill(owner)
+		time.AfterFunc(time.Minute+time.Second, func() { c.Reassign(owner, c.Owner("p")) }) // The news takes a second to come.
+		testkit.Check(t, errors.Join(table.Write(t.Context(), puts("b", "new"), nil)...))
+		wantValues(t, c, "b", "new")
+	})
+}

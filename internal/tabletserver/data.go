@@ -197,7 +197,9 @@ func (s *server) updateRow(
 		return err
 	}
 	if !errs.KindOf(refusal).Final() {
-		return errs.New(errs.Busy, "the row cannot be read just now: %w", refusal)
+		if refusal = row.Unreadable(refusal); !errs.KindOf(refusal).Final() {
+			return refusal
+		}
 	}
 	// A refusal tells something about the row, and so must be as sure as a read.
 	if err := tx.Commit(ctx, nil); err != nil {

@@ -110,11 +110,6 @@ func (r *Relay) deliver(ctx context.Context, d *delivery, c *carrier) {
 	} else {
 		d.receipt = *receipt
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	d.to.deliveries--
-	d.to.lastShares = len(d.shares)
-	r.group.hear(d.to, d.receipt.Reading)
 }
 
 // exchange is Deliver.Call, and carries the owner's record if it is asked to.

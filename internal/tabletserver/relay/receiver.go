@@ -57,8 +57,11 @@ func (a *arrival) latest() time.Duration { return a.came + 2*late.RelayWindow }
 func NewReceiver(calls *rpc.Server, guard *late.Guard, apply Apply) *Receiver {
 	r := &Receiver{guard: guard, apply: apply}
 	carryingDeliver.Handle(calls, func(ctx context.Context, request *wire.SharedWrite, relay *rpc.Peer) error {
-		relay.SendLast(codec.Marshal(r.receive(ctx, request, relay)))
-		return nil
+		receipt, err := r.receive(ctx, request, relay)
+		if err == nil {
+			relay.SendLast(codec.Marshal(receipt))
+		}
+		return err
 	})
 	calls.ForClients(string(Deliver))
 	wire.AskOutcome.Handle(calls, r.outcome)
@@ -70,9 +73,10 @@ func (r *Receiver) Measure(report metrics.Report) {
 	report("tern_server_relayed_rows_total", "Rows that came through a relay, and were applied here.", float64(r.rows.Load()))
 }
 
-func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, relay *rpc.Peer) *Receipt {
+// receive fails if the outcome of the shares is unknown, and is then counted as a direct write would be.
+func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, relay *rpc.Peer) (*Receipt, error) {
 	if len(request.Shares) == 0 {
-		return &Receipt{Reading: r.guard.Read()}
+		return &Receipt{Reading: r.guard.Read()}, nil
 	}
 	a := r.remember(request.Shares) // Before any terms are checked: see outcome.
 	defer close(a.done)
@@ -80,7 +84,9 @@ func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, relay
 	carry := func(c *wal.Carriage) { c.End(r.entrust(&c.Parcel, relay)) }
 	var err error
 	if a.receipt.Refused, a.receipt.Logged, err = r.apply(ctx, request, a.latest(), carry); err != nil {
-		a.receipt = receiptOf(err, len(request.Shares))
+		if a.receipt = receiptOf(err, len(request.Shares)); !errs.KindOf(err).Refused() {
+			return nil, err
+		}
 	}
 	rows := 0
 	for i := range request.Shares {
@@ -90,7 +96,7 @@ func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, relay
 	}
 	r.rows.Add(int64(rows))
 	a.receipt.Reading = r.guard.Read()
-	return &a.receipt
+	return &a.receipt, nil
 }
 
 // entrust gives the relay a parcel, and returns what it has heard from the holders in time.

@@ -77,7 +77,14 @@ type beat struct {
 	timer      *time.Timer   // Sends it.
 	pause      time.Duration // The interval by which the timer is set.
 	afterLast  bool          // Its first write came when all earlier beats were over.
-	over       chan struct{} // Closed when all have been answered, or have had their time.
+	tables     map[ids.Table]*tableBeat
+	left       int // Deliveries that have yet to be answered, or to have had their time.
+}
+
+// tableBeat is one table's part of a beat. Its writers wait for no other table's deliveries, which may be bulk work.
+type tableBeat struct {
+	left int           // As in beat.
+	over chan struct{} // Closed when the beat has been sent, and none is left.
 }
 
 // NewRelay answers the writers' calls until ctx ends.
@@ -132,10 +139,10 @@ func (r *Relay) write(ctx context.Context, request *wire.SharedWrite) (*wire.Sha
 	if account.Limited() {
 		entryBytes = quota.EntryBytes(cells, request.Entries)
 	}
-	seats, b := r.board(request, cells)
+	seats, over := r.board(request, cells)
 	cells.Reset()
 	blocks.Put(cells)
-	<-b.over
+	<-over
 
 	outcomes := make(wire.ShareOutcomes, len(seats))
 	var applied, refused, unknown int
@@ -172,17 +179,19 @@ func bytesNotRefused(entryBytes []int, shares wire.Shares, outcomes wire.ShareOu
 
 var blocks = sync.Pool{New: func() any { return new(block.Block) }}
 
-// board copies each share into its owner's delivery of the next beat.
-func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) ([]seat, *beat) {
-	seats := make([]seat, len(request.Shares))
+// board copies each share into its owner's delivery of the next beat. The seats have their outcomes once over is closed.
+func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) (seats []seat, over <-chan struct{}) {
+	seats = make([]seat, len(request.Shares))
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.next == nil {
-		r.next = &beat{over: make(chan struct{}), afterLast: r.unanswered == 0}
+		r.next = &beat{tables: map[ids.Table]*tableBeat{}, afterLast: r.unanswered == 0}
 	}
 	b := r.next
-	b.writes++
+	if b.writes++; b.tables[request.Table] == nil {
+		b.tables[request.Table] = &tableBeat{over: make(chan struct{})}
+	}
 	span, sizes := block.Span{Block: cells}, request.Entries
 	for i, share := range request.Shares {
 		var own []int
@@ -196,7 +205,7 @@ func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) ([]seat, *b
 		}
 	}
 	r.schedule(b)
-	return seats, b
+	return seats, b.tables[request.Table].over
 }
 
 // open opens the request's cells, and checks that its entries and shares cover them exactly.
@@ -272,6 +281,8 @@ func (r *Relay) deliveryTo(b *beat, life uint64, table ids.Table) *delivery {
 	}
 	d := newDelivery(m, table)
 	m.deliveries++
+	b.left++
+	b.tables[table].left++
 	m.boarding, b.deliveries = append(m.boarding, d), append(b.deliveries, d)
 	return d
 }
@@ -286,6 +297,7 @@ func (r *Relay) sendBeat() {
 	for _, d := range b.deliveries {
 		d.to.boarding = nil
 	}
+	r.answerWriters(b)
 	r.mu.Unlock()
 	r.beats.Add(1)
 
@@ -296,14 +308,34 @@ func (r *Relay) sendBeat() {
 	var calls sync.WaitGroup
 	c := &carrier{relay: r, expected: len(b.deliveries)}
 	for _, d := range b.deliveries {
-		calls.Go(func() { r.deliver(ctx, d, c) })
+		calls.Go(func() {
+			r.deliver(ctx, d, c)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			d.to.deliveries--
+			d.to.lastShares = len(d.shares)
+			r.group.hear(d.to, d.receipt.Reading)
+			b.left--
+			b.tables[d.table].left--
+			r.answerWriters(b)
+		})
 	}
 	calls.Wait()
-	r.mu.Lock()
-	defer r.mu.Unlock()
+}
+
+// answerWriters ends a beat that has been sent for each table that has no delivery left. It needs r.mu.
+func (r *Relay) answerWriters(b *beat) {
+	for table, its := range b.tables {
+		if its.left == 0 {
+			close(its.over)
+			delete(b.tables, table)
+		}
+	}
+	if b.left > 0 {
+		return
+	}
 	r.unanswered--
-	r.answeredAt = time.Now()
-	if close(b.over); r.next != nil {
+	if r.answeredAt = time.Now(); r.next != nil {
 		r.schedule(r.next)
 	}
 }

@@ -103,8 +103,10 @@ func (r tableRates) flooded() (tables []ids.Table) {
 }
 
 // scheduleWrite comes before a write takes any memory or lock.
-func (tg *Group) scheduleWrite(ctx context.Context, table ids.Table, cells int) {
+func (tg *Group) scheduleWrite(ctx context.Context, table ids.Table, cells int, longest time.Duration) {
 	if cells > 1 && slices.Contains(tg.totals.Load().flooded, table) {
+		ctx, cancel := context.WithTimeout(ctx, longest)
+		defer cancel()
 		tg.Scheduler.Charge(ctx, time.Duration(cells)*cellCost)
 		slowlog.Of(ctx).Spent("bulk")
 	} else {

@@ -1,15 +1,20 @@
 package tabletgroup
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 // saturated is a machine with no idle core.
@@ -93,4 +98,31 @@ func TestWritesAreBulkWorkOnlyBesideTheReadersOfOtherTables(t *testing.T) {
 			t.Errorf("with %s, tables %v are flooded", name, got)
 		}
 	}
+}
+
+// B499.
+func TestRelayedWritesToAFloodedTableAreBulkWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flooded, other ids.Table = 7, 8
+		ended, end := context.WithCancel(t.Context())
+		end() // So each delivery is refused once it has had its turn.
+		tg := &Group{ctx: ended, Config: Config{Scheduler: workclass.NewScheduler(saturated{}), Late: new(late.Guard)}}
+		tg.totals.Store(&totals{flooded: []ids.Table{flooded}})
+		var cells block.Block
+		for range 1000 {
+			cells.Add(&cell.Cell{Row: []byte("a"), Family: []byte("f"), Kind: cell.Put})
+		}
+		for _, table := range []ids.Table{other, flooded} {
+			for range 500 {
+				time.Sleep(time.Millisecond)
+				tg.Scheduler.NoteInteractive()
+				if _, _, err := tg.WriteShares(t.Context(), &wire.SharedWrite{Table: table, Cells: cells.Encode(nil, block.Fast)}, 0, nil); !errs.Is(err, errs.NotServing) {
+					t.Fatal(err)
+				}
+			}
+			if waited := tg.Scheduler.Waited(); (waited > 0) != (table == flooded) {
+				t.Errorf("the deliveries of table %d have waited for %v", table, waited)
+			}
+		}
+	})
 }

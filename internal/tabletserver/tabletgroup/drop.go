@@ -64,16 +64,20 @@ func (tab *tabletState) lastArrival() uint64 {
 	return tab.arrived
 }
 
-// arrivalFor returns the arrival against which an attempt to write the part's cells is to be checked. It needs Group.mu.
-func (p *part) arrivalFor(cells *block.Block, validity *late.Validity) uint64 {
-	for _, d := range slices.Backward(p.recentDrops) {
-		if d.arrived <= validity.AssignmentEpoch {
+// arrivalFor returns the arrival against which an attempt to write some cells is to be checked. It refuses them
+// if a drop of their rows is waiting. The validity may be nil. It needs Group.mu.
+func (tab *tabletState) arrivalFor(cells *block.Block, indexes []int32, validity *late.Validity) (uint64, error) {
+	if tab.blocked != nil && tab.blocked.refuses(cells, indexes) {
+		return 0, errBeingDropped
+	}
+	for _, d := range slices.Backward(tab.recentDrops) {
+		if validity == nil || d.arrived <= validity.AssignmentEpoch {
 			break
-		} else if time.Since(d.at) > recentFor || slices.ContainsFunc(p.cells, func(i int32) bool { return d.rows.Contains(cells.Row(int(i))) }) {
-			return d.arrived
+		} else if time.Since(d.at) > recentFor || slices.ContainsFunc(indexes, func(i int32) bool { return d.rows.Contains(cells.Row(int(i))) }) {
+			return d.arrived, nil
 		}
 	}
-	return p.arrived
+	return tab.arrived, nil
 }
 
 // waitingDrop is one order to drop rows, at one tablet. All that wait at a tablet are committed together, by whichever

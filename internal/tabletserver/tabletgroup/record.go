@@ -2,6 +2,7 @@ package tabletgroup
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -91,32 +92,52 @@ func (rec *record) gatesUnchanged() bool {
 	return !slices.ContainsFunc(rec.parts, func(p part) bool { return p.tabletState.gate.Load() != p.gate })
 }
 
-// checkValidity refuses a record that its sender may have given up. The caller holds tg.mu until it has committed it.
+// errRecordOutdated says that a record must be gathered again.
+var errRecordOutdated = errors.New("the record's tablets or rows have changed hands")
+
+// commit appends a record to the log and applies it, unless its gates have changed or check refuses it.
+// Both are done under one hold of tg.mu. stamped has the puts that ask for the server's time.
+func (tg *Group) commit(rec *record, stamped []stampedColumn, check func() error) (pos ids.Position, _ error) {
+	if err := tg.available(); err != nil {
+		return 0, err
+	}
+	tg.mu.Lock()
+	err := errRecordOutdated
+	if rec.gatesUnchanged() {
+		err = check()
+	}
+	switch {
+	case err != nil:
+		tg.mu.Unlock()
+		return 0, err
+	case slices.ContainsFunc(rec.parts, func(p part) bool { return p.stamped }):
+		pos = tg.commitStamped(rec)
+	default:
+		pos = tg.append(rec, 0, clock.Instant{})
+	}
+	tg.noteStamps(stamped)
+	tg.mu.Unlock()
+	tg.afterCommit(rec, tg.Log.Durable())
+	return pos, nil
+}
+
+// checkValidity refuses a record that its sender may have given up. It is a check for commit.
 func (tg *Group) checkValidity(rec *record, validity *late.Validity, turn *late.Turn) error {
+	var arrived uint64
 	for i := range rec.parts {
-		if p := &rec.parts[i]; p.blocked != nil && p.blocked.refuses(rec.cells, p.cells) {
-			return errBeingDropped
+		p := &rec.parts[i]
+		its, err := p.arrivalFor(rec.cells, p.cells, validity)
+		if err != nil {
+			return err
 		}
+		arrived = max(arrived, its)
 	}
 	if validity != nil {
-		var arrived uint64
-		for i := range rec.parts {
-			arrived = max(arrived, rec.parts[i].arrivalFor(rec.cells, validity))
-		}
 		if err := tg.Late.Check(validity, arrived); err != nil {
 			return err
 		}
 	}
 	return tg.history.Add(turn, rec.rows)
-}
-
-// commit appends a record to the log and applies it. The caller holds tg.mu, and
-// has seen that the gates stand.
-func (tg *Group) commit(rec *record) ids.Position {
-	if slices.ContainsFunc(rec.parts, func(p part) bool { return p.stamped }) {
-		return tg.commitStamped(rec)
-	}
-	return tg.append(rec, 0, clock.Instant{})
 }
 
 // append is commit once the timestamp has been chosen. That is zero if no put asks for one.
@@ -198,7 +219,5 @@ func (tg *Group) afterCommit(rec *record, durable ids.Position) {
 		}
 	}
 	tg.admission.Applied()
-	if rec.cells != nil {
-		tg.reviews.worked(rec.cells.Len() + rec.cells.Size()/bytesPerWork)
-	}
+	tg.reviews.worked(rec.cells.Len() + rec.cells.Size()/bytesPerWork)
 }

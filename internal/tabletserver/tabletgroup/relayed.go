@@ -56,8 +56,8 @@ func (tg *Group) WriteShares(
 	if err := w.cells.OpenWrite(delivery.Cells); err != nil || w.cells.Len() > cell.MaxMutations || w.cells.Size() > wire.MaxSharedBytes {
 		return nil, logged, errs.New(errs.Invalid, "malformed delivery: its cells are damaged, or too many")
 	}
-	tg.Scheduler.NoteInteractive()
-	release, err := tg.admit(ctx, w.cells.Size())
+	tg.scheduleWrite(ctx, delivery.Table, w.cells.Len(), wire.RelayTimeout/3) // The rest is for the log.
+	release, err := tg.admit(ctx, w.cells.Size(), 0)
 	if err != nil {
 		return nil, logged, err
 	}
@@ -136,47 +136,25 @@ func (tg *Group) commitShares(ctx context.Context, w *write, shares []share, cam
 			return e.err != nil || len(w.locked) > 0 && w.locked[string(w.cells.Row(e.from))]
 		})
 	}
-	for paced := false; ; {
-		w.classify(tg.layout.Load().of(w.table), tg.notServing)
-		if refuseIf(shares, troubled) {
-			continue
-		}
-		if len(w.record.parts) == 0 {
-			return 0, nil
-		}
-		if !paced {
-			if paced, w.pushedBack = true, tg.awaitThrottles(ctx, &w.record, func() time.Duration { return 0 }); w.pushedBack != nil {
-				continue
-			}
-		}
-		if err := tg.available(); err != nil {
-			return 0, err
-		}
-		tg.mu.Lock()
-		if !w.record.gatesUnchanged() || w.markLocked(&tg.rowLocks) || tg.markRestamped(w) ||
-			refuseIf(shares, func(s *share) bool { return !tg.mayCommit(w, s, came) }) {
-			tg.mu.Unlock()
-			continue
+	return tg.writeUnlocked(ctx, w, func() bool { return refuseIf(shares, troubled) }, func() time.Duration { return 0 }, func() error {
+		if refuseIf(shares, func(s *share) bool { return !tg.mayCommit(w, s, came) }) {
+			return errRecordOutdated
 		}
 		w.record.carriage = carriage
-		pos := tg.commit(&w.record)
-		tg.noteStamps(w.stamped)
-		tg.mu.Unlock()
-		tg.afterCommit(&w.record, tg.Log.Durable())
-		return pos, nil
-	}
+		return nil
+	})
 }
 
 // mayCommit is checkValidity for a share. It needs tg.mu.
 func (tg *Group) mayCommit(w *write, s *share, came time.Duration) bool {
 	var arrived uint64
-	for i := range s.entries {
-		tab := w.record.tablets[s.entries[i].tablet]
-		if tab.blocked != nil {
+	validity := s.validity.Validity()
+	for _, e := range s.entries {
+		its, err := w.record.tablets[e.tablet].arrivalFor(&w.cells, []int32{int32(e.from)}, &validity)
+		if err != nil {
 			return false
 		}
-		arrived = max(arrived, tab.lastArrival())
+		arrived = max(arrived, its)
 	}
-	validity := s.validity.Validity()
 	return tg.Late.Check(&validity, arrived) == nil && tg.history.AddShare(&tg.queue, s.validity, came, s.rows)
 }

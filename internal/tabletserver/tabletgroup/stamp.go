@@ -96,7 +96,7 @@ func (r Row) stampFor(ctx context.Context, cells []cell.Cell) (stamp int64, sequ
 	defer stored.Close()
 	for c, err := range block.Cells(stored) {
 		if err != nil {
-			return 0, false, errs.New(errs.Busy, "the row cannot be read just now: %w", err)
+			return 0, false, r.Unreadable(err)
 		}
 		if c.Timestamp >= stamp && c.Timestamp <= last && columns[string(cell.ColumnKey(c.Family, c.Qualifier))] {
 			stamp = c.Timestamp - c.Timestamp%1000 + 1000

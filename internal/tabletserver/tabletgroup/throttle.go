@@ -10,11 +10,11 @@ import (
 
 // admit holds a write back while the group is short of memory. It can be held back
 // again by awaitThrottles, while one of its tablets is behind with compaction.
-func (tg *Group) admit(ctx context.Context, size int) (release func(), _ error) {
+func (tg *Group) admit(ctx context.Context, size int, longest time.Duration) (release func(), _ error) {
 	if err := tg.available(); err != nil {
 		return nil, err
 	}
-	return tg.admission.Admit(ctx, size)
+	return tg.admission.Admit(ctx, size, longest)
 }
 
 // awaitThrottles keeps a record waiting as long as its tablets' throttles ask. It returns

@@ -3,6 +3,7 @@ package tabletgroup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -193,6 +194,15 @@ func (r Row) Cells(ctx context.Context, wanted *cell.Bounds) block.Cursor {
 	return r.view.ScanForClient(ctx, keys.Set{keys.Single(r.key)}, tablet.ScanOptions{Wanted: wanted})
 }
 
+// Unreadable returns the refusal of a change that has failed to read the row. No retry mends damage, but errs.Corrupt
+// would leave the change's outcome open. The catalog's callers are nodes, which wait for its repair.
+func (r Row) Unreadable(err error) error {
+	if errs.Is(err, errs.Corrupt) && !r.tx.group.System {
+		return errs.New(errs.Precondition, "the row's stored data is damaged (tern check says more): %w", err)
+	}
+	return errs.New(errs.Busy, "the row cannot be read just now: %w", err)
+}
+
 // Now returns the server's time for the row.
 func (r Row) Now() int64 {
 	r.tx.stamped = true
@@ -220,7 +230,7 @@ func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
 		for i := range cells {
 			size += cells[i].Size()
 		}
-		release, err := tg.admit(ctx, size)
+		release, err := tg.admit(ctx, size, admission.MaxDelay)
 		if err != nil {
 			return err
 		}
@@ -247,35 +257,28 @@ func (tx *Txn) Logged() wire.LogMark {
 }
 
 // append queues the cells, if any, and gives up the locks. Its errors are refusals.
-func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (pos ids.Position, err error) {
+func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (ids.Position, error) {
+	defer tx.unlock()
+	if len(cells) == 0 {
+		return 0, nil
+	}
 	tg := tx.group
-	var rec record
 	stamped, err := tx.awaitNewStamp(ctx, cells)
-	if err == nil && len(cells) > 0 {
-		if rec, err = tx.gather(ctx, cells); err == nil {
-			for _, refusal := range tg.awaitThrottles(ctx, &rec, tg.admission.Timeout) {
-				err = refusal // It cannot be divided.
-			}
-		}
-		if err == nil {
-			err = tg.available()
-		}
+	if err != nil {
+		return 0, err
 	}
-	tg.mu.Lock()
-	if err == nil && !rec.gatesUnchanged() {
-		err = tg.notServing()
+	rec, err := tx.gather(ctx, cells)
+	if err != nil {
+		return 0, err
 	}
-	if err == nil && len(cells) > 0 {
-		err = tg.checkValidity(&rec, tx.validity, tx.turn)
+	for _, refusal := range tg.awaitThrottles(ctx, &rec, tg.admission.Timeout) {
+		return 0, refusal // It cannot be divided.
 	}
-	if err == nil && len(cells) > 0 {
-		pos = tg.commit(&rec)
-		tx.queued = pos
-		tg.noteStamps(stamped)
+	pos, err := tg.commit(&rec, stamped, func() error { return tg.checkValidity(&rec, tx.validity, tx.turn) })
+	if errors.Is(err, errRecordOutdated) {
+		return 0, tg.notServing()
 	}
-	tx.unlock()
-	tg.mu.Unlock()
-	tg.afterCommit(&rec, tg.Log.Durable())
+	tx.queued = max(tx.queued, pos)
 	return pos, err
 }
 
@@ -348,7 +351,7 @@ func (r Row) prepare(ctx context.Context, cells []cell.Cell, now int64) ([]cell.
 		cells, err = update.Accumulate(stored, r.Families(), cells)
 	}
 	if err != nil {
-		return nil, errs.New(errs.Busy, "the row cannot be read just now: %w", err)
+		return nil, r.Unreadable(err)
 	}
 	return cells, nil
 }

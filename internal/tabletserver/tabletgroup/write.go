@@ -3,6 +3,7 @@ package tabletgroup
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/observe/slowlog"
-	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
@@ -32,8 +32,8 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	if n := w.cells.Len(); n > cell.MaxMutations {
 		return nil, errs.New(errs.Invalid, "the write has %d mutations: send at most %d at once", n, cell.MaxMutations)
 	}
-	tg.scheduleWrite(ctx, request.Table, w.cells.Len())
-	release, err := tg.admit(ctx, w.cells.Size())
+	tg.scheduleWrite(ctx, request.Table, w.cells.Len(), admission.MaxDelay)
+	release, err := tg.admit(ctx, w.cells.Size(), admission.MaxDelay)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,9 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	w.time, w.closed = tg.writeTime(), tg.closedIn(w.table)
 	w.record.flight = tg.beginFlight(w.table, w.rowKeys, termsOf(request.Validity))
 
-	last, err := tg.writeUnlocked(ctx, w, request.Validity, turn)
+	last, err := tg.writeUnlocked(ctx, w, func() bool { return false }, tg.admission.Timeout, func() error {
+		return tg.checkValidity(&w.record, request.Validity, turn)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -101,35 +103,32 @@ func (w *write) rowKeys(yield func([]byte) bool) {
 	}
 }
 
-// writeUnlocked logs, as one record, all the entries that need no row lock.
-func (tg *Group) writeUnlocked(ctx context.Context, w *write, validity *late.Validity, turn *late.Turn) (ids.Position, error) {
+// writeUnlocked logs, as one record, all the entries that need no row lock. It returns zero if there are none.
+//
+// sift is called whenever the entries have been classified, and reports whether it has left more of them out.
+// Throttles may take the time that patience gives. check is as in commit, and may return errRecordOutdated.
+func (tg *Group) writeUnlocked(ctx context.Context, w *write, sift func() bool, patience func() time.Duration, check func() error) (ids.Position, error) {
 	for paced := false; ; {
-		w.classify(tg.layout.Load().of(w.table), tg.notServing)
+		if w.classify(tg.layout.Load().of(w.table), tg.notServing); sift() {
+			continue
+		}
 		if len(w.record.parts) == 0 {
 			return 0, nil
 		}
 		if !paced {
-			if paced, w.pushedBack = true, tg.awaitThrottles(ctx, &w.record, tg.admission.Timeout); w.pushedBack != nil {
+			if paced, w.pushedBack = true, tg.awaitThrottles(ctx, &w.record, patience); w.pushedBack != nil {
 				continue
 			}
 		}
-		if err := tg.available(); err != nil {
-			return 0, err
+		pos, err := tg.commit(&w.record, w.stamped, func() error {
+			if w.markLocked(&tg.rowLocks) || tg.markRestamped(w) {
+				return errRecordOutdated
+			}
+			return check()
+		})
+		if !errors.Is(err, errRecordOutdated) {
+			return pos, err
 		}
-		tg.mu.Lock()
-		if !w.record.gatesUnchanged() || w.markLocked(&tg.rowLocks) || tg.markRestamped(w) {
-			tg.mu.Unlock()
-			continue
-		}
-		if err := tg.checkValidity(&w.record, validity, turn); err != nil {
-			tg.mu.Unlock()
-			return 0, err
-		}
-		pos := tg.commit(&w.record)
-		tg.noteStamps(w.stamped)
-		tg.mu.Unlock()
-		tg.afterCommit(&w.record, tg.Log.Durable())
-		return pos, nil
 	}
 }
 

@@ -79,8 +79,8 @@ func (c *Controller) Applied() {
 // Freed follows whatever may have shrunk the memtables, such as a flush.
 func (c *Controller) Freed() { c.roomMade.Raise() }
 
-// Admit waits until there is memory for a write, and refuses it if there is no disk.
-func (c *Controller) Admit(ctx context.Context, size int) (release func(), _ error) {
+// Admit waits, no longer than it is told to, until there is memory for a write. It refuses the write if there is no disk.
+func (c *Controller) Admit(ctx context.Context, size int, longest time.Duration) (release func(), _ error) {
 	claimed, err := c.claimDisk(int64(size))
 	if err != nil {
 		return nil, err
@@ -96,7 +96,7 @@ func (c *Controller) Admit(ctx context.Context, size int) (release func(), _ err
 	trace := slowlog.Of(ctx)
 	trace.Spent("queue")
 	defer trace.Spent("memory")
-	ctx, cancel := context.WithTimeout(ctx, MaxDelay)
+	ctx, cancel := context.WithTimeout(ctx, longest)
 	defer cancel()
 	if c.awaitRoom(ctx) != nil || c.inFlight.Acquire(ctx, weight) != nil {
 		c.releaseDisk(claimed)
