@@ -20,7 +20,7 @@ const (
 	// worthALine is how many seconds a job must take for its success to be printed.
 	worthALine = 60
 	// The summary quotes this much of a failed job's output.
-	quotedLines, quotedColumns = 40, 300
+	quotedLines, quotedColumns, quotedMessages = 40, 300, 3
 )
 
 type report struct {
@@ -95,7 +95,7 @@ func (r *report) summarize() error {
 	r.printf("")
 	for _, j := range r.jobs {
 		if j.outcome == failed {
-			r.printf("FAIL %s\n     output: %s\n     repeat: %s", j.name, j.log, repetition(j))
+			r.printf("FAIL %s\n%s     output: %s\n     repeat: %s", j.name, lastWords(j.log), j.log, repetition(j))
 		}
 	}
 	for _, why := range slices.Sorted(maps.Keys(hindered)) {
@@ -136,4 +136,19 @@ func excerpt(log string) string {
 		lines = slices.Concat(lines[:quotedLines/2], []string{"  ..."}, lines[len(lines)-quotedLines/2:])
 	}
 	return strings.Join(lines, "\n")
+}
+
+// message begins what a test logs, or what ends its process.
+var message = regexp.MustCompile(`(?m)^(\s+\w+\.go:\d+: .*[^:\n]|panic: .*|fatal error: .*|WARNING: DATA RACE)$`)
+
+// lastWords returns a test's last messages, which as a rule have the complaint and the seed.
+// Whoever sees only the end of the report can then repeat the failure.
+func lastWords(log string) string {
+	text, _ := os.ReadFile(log) // The excerpt has shown the error.
+	all := message.FindAllString(string(text), -1)
+	var words strings.Builder
+	for _, line := range all[max(0, len(all)-quotedMessages):] {
+		fmt.Fprintf(&words, "     %.*s\n", quotedColumns, strings.TrimSpace(line))
+	}
+	return words.String()
 }
