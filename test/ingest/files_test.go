@@ -34,7 +34,7 @@ func TestDuckDBReadsAnExportAndWritesWhatAnImportReads(t *testing.T) {
 			"gps.lat=52.52 gps.sats.0.0=1 gps.sats.0.1=2 gps.sats.2.0=3 int=-7 local=2027-01-08T09:00:00.000000001 map.0.key=k map.0.value=1 "+
 			`ok=true path=C:\x64 "a" shift=09:30:00.5 tyres.0.bar=2.5 tyres.1.bar=2.4 u32=4294967295 u64=18446744073709551615 uuid=f47ac10b-58cc-4372-a567-0e02b2c3d479`)
 
-	r.tern("export readings out.parquet --resume").exits(1, "cannot be resumed")
+	r.tern("export readings out.parquet --resume").exits(1, "there is no out.parquet.readings.progress")
 	r.tern("export readings out.parquet").exits(0, "23 cells")
 	testkit.Equal(t, "what DuckDB reads", r.duckDB(`SELECT key, family, epoch_us(timestamp), typeof(timestamp), value::DOUBLE,
 		(SELECT hex(value::BLOB) FROM 'out.parquet' WHERE qualifier = 'blob'), (SELECT count(*) FROM 'out.parquet') FROM 'out.parquet' WHERE qualifier = 'gps.lat'`),

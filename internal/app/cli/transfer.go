@@ -213,9 +213,7 @@ Until it is whole, the file is called FILE.partial.`,
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		job, jobErr := parseJob(args)
 		rows, err := parseRows()
-		if job.Format == transfer.Parquet && (job.Resume || cmd.Flags().Changed("progress-file")) {
-			jobErr = errors.New("an export to Parquet cannot be resumed: export a large table in parts, by --start and --end")
-		} else if args[1] == standardStream && job.ProgressFile != "" {
+		if args[1] == standardStream && job.ProgressFile != "" {
 			jobErr = errors.New("an export to the standard output cannot be resumed: name a file")
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {

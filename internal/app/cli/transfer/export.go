@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/terntables/tern"
@@ -26,7 +27,8 @@ import (
 //
 // Workers scan a tablet's range each, and their chunks of whole rows are appended as
 // they come. So the state of the job is just a length and the ranges that are left,
-// and to resume is to cut the file back to that length.
+// and to resume is to cut the file back to that length. A Parquet file cannot be cut
+// back, so it is made at the end, from lines that were kept compressed.
 type Export struct {
 	Job
 	Rows    keys.Range
@@ -36,6 +38,7 @@ type Export struct {
 	Cells, Tablets, TabletsDone atomic.Int64
 
 	appendRow func([]byte, tern.Row) []byte
+	packer    *zstd.Encoder // Of the lines that a Parquet file will be made from.
 }
 
 func (ex *Export) fresh() checkpoint {
@@ -64,17 +67,6 @@ func (ex *Export) To(ctx context.Context, out io.Writer) error {
 	lines := produce(writeLines)
 	defer func() { _ = lines.Close() }()
 	return writeParquet(out, lines)
-}
-
-// toParquetFile keeps no progress, since such a file is of no use without its footer.
-func (ex *Export) toParquetFile(ctx context.Context, file *os.File, path string) error {
-	if err := file.Truncate(0); err != nil {
-		return err
-	}
-	if err := cmp.Or(ex.To(ctx, file), file.Sync()); err != nil {
-		return errors.Join(err, file.Truncate(0))
-	}
-	return atomicfile.Rename(file.Name(), path)
 }
 
 // lockPartial opens the file that an export writes, and keeps other exports from it until it is closed.
@@ -117,9 +109,6 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s is there already: delete it, or name another file", path)
 	}
-	if ex.Format == Parquet {
-		return ex.toParquetFile(ctx, file, path)
-	}
 	earlier, err := ex.load(ctx, ex.fresh())
 	if err != nil {
 		return err
@@ -135,12 +124,23 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 	if err := errors.Join(file.Truncate(earlier.Bytes), ex.save(earlier)); err != nil {
 		return err
 	}
+	if ex.Format == Parquet {
+		if ex.packer, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)); err != nil {
+			return err
+		}
+	}
 	err = ex.run(ctx, file, earlier, pieces, func(c checkpoint) error {
 		if err := file.Sync(); err != nil {
 			return err
 		}
 		return ex.save(c)
 	})
+	if err == nil && ex.Format == Parquet {
+		if err := ex.end(convertToParquet(ctx, file, path)); err != nil {
+			return err
+		}
+		return os.Remove(file.Name())
+	}
 	if err = ex.end(err); err != nil {
 		return err
 	}
@@ -156,18 +156,21 @@ func (ex *Export) checkPartial(file *os.File, earlier *checkpoint) error {
 		return err
 	case n < earlier.Bytes:
 		return fmt.Errorf("%s is shorter than the earlier run left it: delete %s to start afresh", file.Name(), ex.ProgressFile)
-	case earlier.CRC != 0 && earlier.CRC != uint32(sum):
+	case earlier.CRC != 0 && earlier.CRC != sum.crc:
 		return fmt.Errorf("%s is not what the earlier run wrote, as after another export to that name: delete %s to start afresh", file.Name(), ex.ProgressFile)
 	}
-	earlier.CRC = uint32(sum)
+	earlier.CRC = sum.crc
 	return nil
 }
 
-// checksum is the CRC-32 of what has been written to it.
-type checksum uint32
+// checksum is the length and the CRC-32 of what has been written to it.
+type checksum struct {
+	bytes int64
+	crc   uint32
+}
 
 func (c *checksum) Write(p []byte) (int, error) {
-	*c = checksum(crc32.Update(uint32(*c), crc32.IEEETable, p))
+	*c = checksum{c.bytes + int64(len(p)), crc32.Update(c.crc, crc32.IEEETable, p)}
 	return len(p), nil
 }
 
@@ -193,10 +196,10 @@ func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left [
 	ex.Cells.Store(now.Cells)
 	ex.Tablets.Store(int64(len(left)))
 	write := func(p passage) error {
-		sum := checksum(now.CRC)
-		n, err := p.writeTo(io.MultiWriter(out, &sum))
+		sum := checksum{now.Bytes, now.CRC}
+		err := ex.writePassage(io.MultiWriter(out, &sum), p)
 		if err == nil {
-			now.Bytes, now.CRC = now.Bytes+n, uint32(sum)
+			now.Bytes, now.CRC = sum.bytes, sum.crc
 		}
 		return err
 	}
@@ -231,6 +234,15 @@ func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left [
 			}
 		}
 	}
+}
+
+// writePassage makes a frame of a passage that is compressed, so the file can end after any.
+func (ex *Export) writePassage(out io.Writer, p passage) error {
+	if ex.packer == nil {
+		return p.writeTo(out)
+	}
+	ex.packer.Reset(out)
+	return cmp.Or(p.writeTo(ex.packer), ex.packer.Close())
 }
 
 // chooseLines sets appendRow.

@@ -53,7 +53,7 @@ func TestARowThatIsTakenBackLeavesNothingInAnExport(t *testing.T) {
 		var cells int64
 		w := passageWriter{appendRow: appendCSV, send: func(p passage) error {
 			cells += p.cells
-			_, err := p.writeTo(&out)
+			err := p.writeTo(&out)
 			return err
 		}}
 		testkit.Check(t, w.writeAll(func(yield func(tern.RowCell, error) bool) {

@@ -3,12 +3,19 @@ package transfer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"io"
+	"math"
+	"os"
 	"slices"
 	"strconv"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/terntables/tern/internal/base/atomicfile"
 )
 
 // rowGroupBytes of text make a row group, which is held in memory.
@@ -21,6 +28,24 @@ type parquetCell struct {
 	Qualifier string `parquet:"qualifier,dict"`
 	Timestamp int64  `parquet:"timestamp,timestamp(microsecond)"`
 	Value     string `parquet:"value"`
+}
+
+// convertToParquet makes the file path from an export's compressed lines, whose lock the caller holds.
+func convertToParquet(ctx context.Context, packed *os.File, path string) error {
+	lines, err := zstd.NewReader(io.NewSectionReader(packed, 0, math.MaxInt64), zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer lines.Close()
+	draft, err := os.Create(packed.Name() + ".new")
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { _ = draft.Close() })() // The next write then fails.
+	if err := cmp.Or(writeParquet(draft, lines), draft.Sync(), draft.Close()); err != nil {
+		return errors.Join(cmp.Or(context.Cause(ctx), err), os.Remove(draft.Name()))
+	}
+	return atomicfile.Rename(draft.Name(), path)
 }
 
 // writeParquet takes a line for each cell, with tabs between its escaped fields.

@@ -29,18 +29,18 @@ type passage struct {
 }
 
 // writeTo closes the spill.
-func (p *passage) writeTo(out io.Writer) (n int64, err error) {
+func (p *passage) writeTo(out io.Writer) error {
 	defer p.dropSpill()
 	if p.spill != nil {
 		if _, err := p.spill.Seek(0, io.SeekStart); err != nil {
-			return 0, err
+			return err
 		}
-		if n, err = io.Copy(out, p.spill); err != nil {
-			return n, err
+		if _, err := io.Copy(out, p.spill); err != nil {
+			return err
 		}
 	}
-	_, err = out.Write(p.text)
-	return n + int64(len(p.text)), err
+	_, err := out.Write(p.text)
+	return err
 }
 
 func (p *passage) dropSpill() {

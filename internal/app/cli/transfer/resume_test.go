@@ -5,15 +5,20 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/gateway/mapping"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 // Some runs break off. Half of those also lose their progress, as after a kill, so that the next sends their lines again.
@@ -145,5 +150,48 @@ func TestBugAnImportThatBeganWithoutTimesDoesNotResumeWithThem(t *testing.T) {
 		if _, err := r.importText(im, "id,time,a\nx,8s,1\n"); (err == nil) != (timeField != "") {
 			t.Fatalf("with the time %q it gave %v", timeField, err)
 		}
+	}
+}
+
+// B495.
+func TestBugAParquetExportCannotBeResumed(t *testing.T) {
+	for resume, want := range map[bool]string{true: "a=old z=new", false: "a=new z=new"} {
+		t.Run(want, func(t *testing.T) {
+			r := newRig(t)
+			ex, path := &Export{Job: r.job("t", Parquet), Workers: 1}, filepath.Join(t.TempDir(), "out")
+			putAll := func(value string) {
+				for _, key := range []string{"a", "z"} {
+					testkit.Check(t, r.client.Table("t").Apply(t.Context(), []byte(key), tern.Put("f", nil, 1, []byte(value))))
+				}
+			}
+			putAll("old")
+
+			// The first run ends after "a", in the middle of a write.
+			begun, err := ex.load(t.Context(), ex.fresh())
+			testkit.Check(t, err)
+			ex.packer, err = zstd.NewWriter(nil)
+			testkit.Check(t, err)
+			var partial strings.Builder
+			testkit.Check(t, ex.run(t.Context(), &partial, begun, []*keys.Range{{End: []byte("m")}}, func(c checkpoint) error {
+				c.Left = []keys.Range{{Start: []byte("m")}}
+				return ex.save(c)
+			}))
+			testkit.Check(t, os.WriteFile(path+".partial", []byte(partial.String()+"torn"), 0o600))
+
+			putAll("new")
+			ex.Resume = resume
+			testkit.Check(t, ex.ToFile(t.Context(), path))
+			cells, err := parquet.ReadFile[parquetCell](path)
+			testkit.Check(t, err)
+			var got []string
+			for _, c := range cells {
+				got = append(got, c.Key+"="+c.Value)
+			}
+			testkit.Equal(t, "the cells", strings.Join(got, " "), want)
+			left, _ := filepath.Glob(path + ".*")
+			if _, err := os.Stat(ex.ProgressFile); err == nil || len(left) > 0 {
+				t.Errorf("its progress is left, or %v", left)
+			}
+		})
 	}
 }

@@ -73,6 +73,9 @@ type checkpoint struct {
 	Left []keys.Range `json:"left,omitempty"`
 }
 
+// parquetExport is the job that starts afresh unless it is told to resume.
+var parquetExport = regexp.MustCompile(`^export .* as parquet$`)
+
 // load returns where an earlier run left off, or else fresh.
 func (j *Job) load(ctx context.Context, fresh checkpoint) (_ checkpoint, err error) {
 	fresh.Version = checkpointVersion
@@ -94,6 +97,8 @@ func (j *Job) load(ctx context.Context, fresh checkpoint) (_ checkpoint, err err
 	case err != nil:
 	case saved.Version != checkpointVersion:
 		err = fmt.Errorf("its format is %d, and this program knows %d", saved.Version, checkpointVersion)
+	case !j.Resume && parquetExport.MatchString(saved.Job) && parquetExport.MatchString(fresh.Job):
+		return fresh, nil
 	case saved.Job != fresh.Job:
 		err = fmt.Errorf("it is of another job (%s)", showJob(saved.Job))
 	case saved.TableID != 0 && saved.TableID != fresh.TableID:
