@@ -25,7 +25,10 @@
 //
 // # Waiting
 //
-// While a tablet has no server, or its server is pushing back, a call waits until
-// its context ends. If the context has no deadline, the call gives up after a
+// While a tablet has no server, a call waits until its context ends.
+// If the context has no deadline, the call gives up after a
 // minute without progress.
+//
+// While a server is pushing back, a [BulkWriter] waits in the same way. Other
+// writes are slowed, and then refused with a [RetryAfter].
 package tern

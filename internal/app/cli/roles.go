@@ -28,7 +28,7 @@ func roleCommand(cmd *cobra.Command, c *node.Config, port, httpPort int, run fun
 	flags.StringVar(&c.Name, "name", "", "a `NAME` that no other node has (default: the role and the host's name)")
 	flags.StringVar(&c.Listen, "listen", loopback(port), "the `ADDRESS` for clients and other nodes")
 	flags.StringVar(&c.Advertise, "advertise", "", "the `HOST[:PORT]` by which others reach --listen (default: the same)")
-	flags.StringVar(&c.HTTP, "http", loopback(httpPort), "the `ADDRESS` for /metrics and /healthz")
+	flags.StringVar(&c.HTTP, "http", loopback(httpPort), "the `ADDRESS` for /metrics and /healthz, a master's console and a server's HTTP API")
 	flags.StringSliceVar(&c.HTTPNames, "http-names", nil, "with --insecure, the host `NAMES` under which the console is visited, beside --advertise")
 	flags.BoolVar(&c.Pprof, "pprof", false, "serve profiles under /debug/pprof; with --certs, only to admins")
 	flags.StringVar(&c.Certs, "certs", "", "insist on TLS and tokens, with this machine's `FOLDER` from 'tern certs'")
