@@ -905,3 +905,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2501](2501-b501-the-client-gave-up-at-the-limit-of-a-recovery.md) B501: the client gave up at the very limit of a recovery
 - [2502](2502-b502-alerts-ignored-relayed-writes.md) B502: two alerts ignored relayed writes and reductions
 - [2495](2495-b495-a-parquet-export-could-not-be-resumed.md) B495: an export to Parquet could not be resumed
+- [2496](2496-b496-documents-disagreed.md) B496: documents disagreed in 30 places

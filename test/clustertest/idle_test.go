@@ -37,19 +37,15 @@ func liveHeap() int {
 	return int(m.HeapAlloc)
 }
 
-// settledHeap is liveHeap once it has stopped changing, so that no work in progress is counted.
-func settledHeap() int {
-	const still = 32 << 10
-	now := liveHeap()
-	for calm, tries := 0, 0; calm < 3 && tries < 100; tries++ {
+// restingHeap is the least liveHeap in some seconds. Work in the background only adds to
+// the heap, and a storage node's scrub keeps its buffer for over a second without a change.
+func restingHeap() int {
+	least := liveHeap()
+	for range 100 {
 		time.Sleep(50 * time.Millisecond)
-		before := now
-		now = liveHeap()
-		if calm++; max(now-before, before-now) > still {
-			calm = 0
-		}
+		least = min(least, liveHeap())
 	}
-	return now
+	return least
 }
 
 // ranInOwnProcess runs the test again in a new process, unless this is that process.
@@ -98,15 +94,11 @@ func TestAnIdleTabletCostsUnder8KiBAndNoGoroutine(t *testing.T) {
 	}
 
 	first := rows[0].Location
-	holding, discard := settledHeap(), to(first, first.Table)
+	holding, discard := restingHeap(), to(first, first.Table)
 	r.must(second(control.Discard.Call(r.ctx, r.pool, first.Owner.Addr, &discard)))
-	each := (holding - settledHeap()) / tablets
+	each := (holding - restingHeap()) / tablets
 	if t.Logf("an idle tablet takes %d bytes", each); each >= limit || each < limit/8 {
-		fail := t.Errorf
-		if shrink > 1 { // Under the race detector.
-			fail = testkit.KnownBug(t, 378)
-		}
-		fail("want under %d, and enough to show that the tablets were freed", limit)
+		t.Errorf("want under %d, and enough to show that the tablets were freed", limit)
 	}
 }
 
