@@ -906,3 +906,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2502](2502-b502-alerts-ignored-relayed-writes.md) B502: two alerts ignored relayed writes and reductions
 - [2495](2495-b495-a-parquet-export-could-not-be-resumed.md) B495: an export to Parquet could not be resumed
 - [2496](2496-b496-documents-disagreed.md) B496: documents disagreed in 30 places
+- [2531](2531-b531-a-recovery-test-had-lost-its-case.md) B531: a test of recovery had lost its case (K96)
