@@ -75,13 +75,7 @@ func (ds *unresolvedDrops) settle(table ids.Table, r keys.Range, ticket ids.Tick
 	if d.ticket > ticket {
 		return
 	}
-	var left keys.Set
-	if r = cloneRange(r); len(r.Start) > 0 {
-		left = append(left, d.rows.Intersect(keys.Range{End: r.Start})...)
-	}
-	if len(r.End) > 0 {
-		left = append(left, d.rows.Intersect(keys.Range{Start: r.End})...)
-	}
+	left := d.rows.Without(cloneRange(r))
 	if len(left) == 0 {
 		ds.byTable.Delete(table)
 	} else {

@@ -239,7 +239,10 @@ func (s *server) obey(ctx context.Context, in *incarnation, order *control.Order
 		return nil, errs.New(errs.Invalid, "malformed order: it names no tablet")
 	}
 	done, err := s.carryOut(ctx, in, order)
-	return &control.OrderReply{Done: done, Error: errs.From(err), Advancing: errors.Is(err, maintenance.ErrMergingFirst)}, nil
+	return &control.OrderReply{
+		Done: done, Error: errs.From(err),
+		Advancing: errors.Is(err, maintenance.ErrMergingFirst), Overtaken: errors.Is(err, control.ErrOvertaken),
+	}, nil
 }
 
 func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.Order) ([]int, error) {
@@ -265,10 +268,8 @@ func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.O
 		return tg.Compact(ctx, tablets)
 	case order.Verb == control.Alter:
 		return tg.Alter(ctx, tablets, order.Table)
-	case order.Verb == control.DropRows:
-		return tg.DropRows(ctx, tablets, order.Range, order.Ticket, order.Version, order.Validity)
-	case order.Verb == control.Cancel:
-		return tg.CancelDrops(ctx, tablets, order.Ticket)
+	case order.Verb == control.DropRows || order.Verb == control.Cancel:
+		return tg.DropRows(ctx, order)
 	case order.Verb == control.Release && order.Direct:
 		return s.handOverTo(in, tg, order)
 	case order.Verb == control.Release:

@@ -91,6 +91,7 @@ func TestAnOvertakenDropFinishesAndDropsNothingTwice(t *testing.T) {
 			result <- st.admin.DropRows(ctx, notes, tern.Range([]byte("b"), []byte("o")))
 		})
 		st.must(st.admin.DropRows(ctx, notes, tern.Prefix([]byte("z"))))
+		st.must(st.admin.Move(ctx, notes, []byte("z"), st.receiver.Name)) // Which knows only the highest ticket.
 
 		st.await(st.once(world.Late, step(nil, "drop-ticket", st.master.Host)))
 		st.expect("b", "")
@@ -273,8 +274,7 @@ func TestBugADropOfRowsFromVeryFarIsOvertakenWithoutEnd(t *testing.T) {
 	})
 }
 
-// What is left of B83. Drops take turns as they arrive, but a later one waits only a moment for an earlier one that is under way.
-// Here each round of one drop is slow between the master and the tablet, as on busy cores, and another drop begins meanwhile.
+// B83. Each round of one drop is slow between the master and the tablet, as on busy cores, and another drop begins meanwhile.
 func TestBugADropThatIsSlowInsideTheClusterIsOvertakenWithoutEnd(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		slow, err := st.connect(st.within(serviceLimit))
@@ -303,9 +303,41 @@ func TestBugADropThatIsSlowInsideTheClusterIsOvertakenWithoutEnd(t *testing.T) {
 		st.must(slow.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c")))) // By itself it is quick enough.
 		contested.Store(true)
 		if err := slow.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c"))); errors.Is(err, context.DeadlineExceeded) && others.Load() > 1 {
-			testkit.KnownBug(t, 83)("the drop was sent %d times while %d others succeeded: %v", rounds.Load()-1, others.Load(), err)
+			t.Errorf("the drop was sent %d times while %d others succeeded: %v", rounds.Load()-1, others.Load(), err)
 		} else {
 			st.must(err)
 		}
 	})
+}
+
+// B83. The near client drops the distant one's rows, or others.
+func TestBugASlowClientHoldsUpOtherDrops(t *testing.T) {
+	for _, near := range []string{"b", "c", "c1"} {
+		t.Run(near, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				far, err := st.connect(st.within(serviceLimit))
+				st.must(err)
+				farHost := st.clients[len(st.clients)-1]
+				defer st.Intercept(func(s world.Step) world.Fate {
+					if s.Host == farHost && (s.What == string(wire.DropRows) || s.What == "elapsed") {
+						time.Sleep(6 * time.Second)
+					}
+					return world.Proceed
+				})()
+				st.put("c1", "old")
+				st.put("c2", "old")
+				defer st.inBackground(func(ctx context.Context) {
+					for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+						began := time.Now()
+						if err := st.admin.DropRows(ctx, notes, tern.Prefix([]byte(near))); ctx.Err() == nil && (err != nil || time.Since(began) > 3*time.Second) {
+							t.Errorf("a near drop took %v: %v", time.Since(began), err)
+						}
+					}
+				})()
+				st.must(far.DropRows(st.within(serviceLimit), notes, tern.Prefix([]byte("c"))))
+				st.expect("c1", "")
+				st.expect("c2", "")
+			})
+		})
+	}
 }

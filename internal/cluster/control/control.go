@@ -166,6 +166,8 @@ type Order struct {
 	Range   keys.Range
 	Ticket  ids.Ticket `cbor:",omitempty"` // Of a DropRows or a Cancel. It goes into the tablets' rows.
 	Keys    [][]byte
+	// ByRange has the server compare the Ticket, and only with those of the same rows. It may then take the order though other drops have raised the epoch.
+	ByRange bool `cbor:",omitempty"`
 	// Version, unless it is zero, keeps a DropRows from a tablet that has a later version of the table.
 	Version uint64 `cbor:",omitempty"`
 	// Validity says until when a DropRows may be applied, if its client has set a late.Limit.
@@ -179,12 +181,17 @@ type Order struct {
 	Optional bool `cbor:",omitempty"`
 }
 
+// ErrOvertaken refuses a drop ByRange that needs a new ticket.
+var ErrOvertaken = errs.New(errs.Busy, "a later drop of rows has overtaken this one")
+
 // OrderReply lists the tablets for which the order was carried out, by index.
 type OrderReply struct {
 	Done  []int
 	Error *errs.Error // Why some were not, if it is known.
 	// Advancing says that the others wait for work which has got further since the order was last given.
 	Advancing bool `cbor:",omitempty"`
+	// Overtaken says that Error is ErrOvertaken.
+	Overtaken bool `cbor:",omitempty"`
 }
 
 // WritingReply covers the files numbered Open, and all from Next on.

@@ -1,7 +1,6 @@
 package tablet
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/terntables/tern/internal/model/keys"
@@ -48,7 +47,7 @@ func (c Contents) Without(r keys.Range) Contents {
 	if r.Empty() {
 		return c
 	}
-	outside := subtract(keys.Set{{}}, r)
+	outside := keys.Set{{}}.Without(r)
 	var kept []Slice
 	inside := false
 	for _, s := range c.Slices {
@@ -98,21 +97,4 @@ func (s *Slice) dropped(drops []Drop) keys.Set {
 		}
 	}
 	return keys.NewSet(ranges...)
-}
-
-// subtract returns the part of a set that lies outside the holes.
-func subtract(set keys.Set, holes ...keys.Range) keys.Set {
-	for _, hole := range holes {
-		var rest keys.Set
-		for _, r := range set {
-			if bytes.Compare(r.Start, hole.Start) < 0 {
-				rest = append(rest, r.Intersect(keys.Range{End: hole.Start}))
-			}
-			if len(hole.End) > 0 && keys.Below(hole.End, r.End) {
-				rest = append(rest, r.Intersect(keys.Range{Start: hole.End}))
-			}
-		}
-		set = rest
-	}
-	return set
 }

@@ -401,7 +401,7 @@ func cutOut(c Contents, r keys.Range) Contents {
 	if r.Empty() {
 		return c
 	}
-	return c.withSlices(cut(c.Slices, subtract(keys.Set{{}}, r)...))
+	return c.withSlices(cut(c.Slices, keys.Set{{}}.Without(r)...))
 }
 
 func (h *history) dropRange() {

@@ -241,7 +241,7 @@ func (v *View) open(ctx context.Context, s *Slice, part keys.Range, drops []Drop
 	if len(drops) == 0 {
 		return v.t.env.cache.Scan(ctx, s.Section, part, o)
 	}
-	if left := subtract(keys.Set{part}, s.dropped(drops)...); len(left) > 0 {
+	if left := (keys.Set{part}).Without(s.dropped(drops)...); len(left) > 0 {
 		return v.t.env.cache.ScanSet(ctx, s.Section, left, o)
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -81,7 +82,9 @@ func (sm *Manager) order(ctx context.Context, rows []catalog.Row, order control.
 				for _, i := range reply.Done {
 					done[indexes[i]] = true
 				}
-				if reply.Error != nil {
+				if reply.Overtaken {
+					err = control.ErrOvertaken
+				} else if reply.Error != nil {
 					err = reply.Error
 				}
 			}
@@ -129,11 +132,12 @@ func (*Stopped) Error() string { return "the drop's time is up" }
 // OrderAll has an order carried out for every key of a range, whatever happens
 // to the tablets meanwhile. If it fails, it returns the keys that may be left.
 //
-// A drop of rows passes over the tablets whose ticket is above its own, and returns their keys
-// with no error. The servers need not check that again: a ticket cannot rise within an epoch.
+// A drop of rows passes over the tablets in which it has been overtaken, and returns their keys with no error.
+// The servers judge that, range by range. If one cannot, or refuses, the tablet's highest ticket decides, which cannot rise within an epoch.
 // It also passes over those that were altered since its Version, which the servers do check again.
 func (sm *Manager) OrderAll(ctx context.Context, table ids.Table, within keys.Range, order control.Order) (keys.Set, error) {
 	todo := keys.Set{within}
+	order.ByRange = order.Ticket != 0 && sm.Version() >= registry.Safeguards
 	var overtaken []keys.Range
 	progressed, overdue := false, false
 	var attempts lead.Attempts
@@ -165,6 +169,7 @@ func (sm *Manager) OrderAll(ctx context.Context, table ids.Table, within keys.Ra
 			ordered := len(rows)
 			rows, failure = sm.attempt(ctx, rows, order, &attempts)
 			progressed, overdue = progressed || len(rows) < ordered, overdue || ranOut(order, failure)
+			order.ByRange = order.ByRange && !errors.Is(failure, control.ErrOvertaken)
 			// Done twice, it would also drop what was written in between.
 			if order.Verb == control.DropRows && errs.Is(failure, errs.Unknown) || errs.KindOf(failure).Final() {
 				return todo, failure
@@ -203,14 +208,11 @@ func ranOut(order control.Order, failure error) bool {
 	return order.Verb == control.DropRows && late.Overdue(failure)
 }
 
-// rowsFor returns the rows of the tablets in an order's range. A Cancel skips those that have its ticket.
+// rowsFor returns the rows of the tablets in an order's range.
 func (sm *Manager) rowsFor(ctx context.Context, table ids.Table, order control.Order) ([]catalog.Row, error) {
 	rows, err := sm.Catalog.Rows(ctx, table, order.Range, catalog.Skip{Bodies: true})
-	if order.Verb == control.Cancel {
-		rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return row.Ticket >= order.Ticket })
-	}
 	if err == nil && order.Verb == control.DropRows {
-		// The order names these rows' epochs, so any drop by a later master will void it.
+		// The order names these rows' epochs, so a later master's drop of the same rows will void it.
 		// This covers the drops that come without a ticket, and servers too old to keep one.
 		err = backoff.Insist(ctx, func() error { return sm.AsLeader.Confirm(ctx) })
 	}
@@ -234,7 +236,7 @@ func (sm *Manager) inPortions(table ids.Table, ranges, todo keys.Set) (portions 
 func setAsideOvertaken(rows []catalog.Row, drop control.Order, overtaken []keys.Range) ([]catalog.Row, []keys.Range) {
 	allowed := rows[:0]
 	for _, row := range rows {
-		if row.AlteredSince(drop.Version) || row.Ticket > drop.Ticket {
+		if row.AlteredSince(drop.Version) || row.Ticket > drop.Ticket && !drop.ByRange {
 			overtaken = appendRange(overtaken, row.Range.Intersect(drop.Range))
 		} else {
 			allowed = append(allowed, row)

@@ -14,14 +14,11 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// DropTicket returns the ticket for one drop of rows. It is good for any table: the name decides only who may ask, and who may wait for it.
-func (t *Manager) DropTicket(ctx context.Context, request *wire.TableName) (*ids.Ticket, error) {
+// DropTicket returns the ticket for one drop of rows. It is good for any table: the name decides only who may ask.
+func (t *Manager) DropTicket(ctx context.Context, _ *wire.TableName) (*ids.Ticket, error) {
 	ticket, err := t.Registry.NewTicket(ctx)
 	if err != nil {
 		return nil, errs.New(errs.Busy, "taking a ticket for the drop: %w", err)
-	}
-	if request != nil {
-		t.turns.issued(request.Name, ticket)
 	}
 	return &ticket, nil
 }
@@ -39,8 +36,6 @@ func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (
 	if err != nil {
 		return nil, err
 	}
-	t.turns.arrived(ticket)
-	t.turns.await(ctx, request.Name, ticket)
 	order := control.Order{Verb: control.DropRows, Ticket: ticket, Version: request.Version}
 	overtaken, err := t.orderTable(ctx, request.Name, request.ID, request.Range, order)
 	if stopped, ok := errors.AsType[*servermgr.Stopped](err); ok {
@@ -51,9 +46,6 @@ func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (
 	}
 	if len(overtaken) > 0 && request.Ticket == 0 { // A caller that took no ticket would take the reply for success.
 		return nil, lead.Halfway(errs.New(errs.Busy, "another drop of rows overtook this one: repeat it"))
-	}
-	if len(overtaken) > 0 {
-		t.turns.overtaken(ticket)
 	}
 	return &wire.DropRowsReply{Overtaken: overtaken}, nil
 }
@@ -68,7 +60,6 @@ func (t *Manager) CancelDrops(ctx context.Context, request *wire.DropRowsRequest
 	if err != nil {
 		return nil, err
 	}
-	t.turns.arrived(ticket) // Nobody need wait for it any longer.
 	table, err := t.meant(ctx, request.Name, request.ID)
 	if err != nil {
 		return nil, err

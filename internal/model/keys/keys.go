@@ -125,3 +125,20 @@ func (s Set) Intersect(r Range) Set {
 	}
 	return out
 }
+
+// Without returns the keys of s that are in none of the holes.
+func (s Set) Without(holes ...Range) Set {
+	for _, hole := range holes {
+		var rest Set
+		for _, r := range s {
+			if bytes.Compare(r.Start, hole.Start) < 0 {
+				rest = append(rest, r.Intersect(Range{End: hole.Start}))
+			}
+			if len(hole.End) > 0 && Below(hole.End, r.End) {
+				rest = append(rest, r.Intersect(Range{Start: hole.End}))
+			}
+		}
+		s = rest
+	}
+	return s
+}

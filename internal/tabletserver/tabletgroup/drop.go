@@ -10,12 +10,12 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc/late"
-	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
 
@@ -81,12 +81,15 @@ func (tab *tabletState) arrivalFor(cells *block.Block, indexes []int32, validity
 }
 
 // waitingDrop is one order to drop rows, at one tablet. All that wait at a tablet are committed together, by whichever
-// first gets its change lock. They name the same epoch, and the master has compared each ticket with the row
-// of that epoch. So this is as if they had landed in the order of their tickets, with no write in between.
+// first gets its change lock. Each ticket has been compared with those of the drops that were committed
+// before. So this is as if they had landed in the order of their tickets, with no write in between.
 //
 // An order to cancel drops waits with them, and counts as the last. By itself it would void their orders at any moment.
 type waitingDrop struct {
-	cancels  bool // It has no rows and no terms.
+	cancels  bool     // It drops nothing, and has no terms.
+	byRange  bool     // As in control.Order.
+	ordered  uint64   // The epoch that the master named. Only drops have raised it since.
+	left     keys.Set // The rows that it is to take, once it has been judged.
 	at       *tabletState
 	epoch    uint64
 	rows     keys.Range
@@ -101,10 +104,10 @@ type waitingDrop struct {
 }
 
 func (d *waitingDrop) apply(c tablet.Contents) tablet.Contents {
-	if d.cancels {
-		return c
+	for _, rows := range d.left {
+		c = c.Without(rows)
 	}
-	return c.Without(d.rows)
+	return c
 }
 
 func (d *waitingDrop) end(err error) {
@@ -140,28 +143,22 @@ func (tg *Group) refuseDrop(tab *tabletState, now, then tablet.Contents) error {
 	return errDropsAhead
 }
 
-// DropRows deletes a range from the tablets without rewriting their slices. It records
-// the ticket in the same commit. The master has compared it with the rows of these epochs.
-func (tg *Group) DropRows(
-	ctx context.Context, tablets []wire.Location, rows keys.Range, ticket ids.Ticket, version uint64, validity *late.Validity,
-) ([]int, error) {
-	defer tg.Late.Follow(validity)()
-	return tg.awaitCommit(ctx, tablets, waitingDrop{rows: rows, ticket: ticket, version: version, validity: validity})
-}
-
-// CancelDrops voids the orders that are on their way, by a new epoch. The ticket keeps a master from giving earlier drops new ones.
-func (tg *Group) CancelDrops(ctx context.Context, tablets []wire.Location, ticket ids.Ticket) ([]int, error) {
-	return tg.awaitCommit(ctx, tablets, waitingDrop{cancels: true, ticket: ticket})
-}
-
-// awaitCommit has a copy of an order wait at each tablet.
-func (tg *Group) awaitCommit(ctx context.Context, tablets []wire.Location, order waitingDrop) (done []int, failure error) {
+// DropRows deletes a range from the tablets without rewriting their slices, or cancels the earlier drops of it.
+// The same commit records the ticket and begins an epoch. A copy of the order waits at each tablet.
+func (tg *Group) DropRows(ctx context.Context, o *control.Order) (done []int, failure error) {
+	defer tg.Late.Follow(o.Validity)()
+	order := waitingDrop{cancels: o.Verb == control.Cancel, byRange: o.ByRange, rows: o.Range, ticket: o.Ticket, version: o.Version, validity: o.Validity}
+	tablets := slices.Clone(o.Tablets)
 	drops := make([]*waitingDrop, len(tablets))
 	var cooldown time.Duration
 	tg.mu.Lock()
 	for i := range tablets {
-		if tab := tg.find(&tablets[i]); tab != nil {
-			order.at, order.epoch, order.ended = tab, tablets[i].Epoch, make(chan struct{})
+		at := &tablets[i]
+		if tab := tg.tablets(at.Table).holding(at.Range.Start); tab != nil && o.ByRange {
+			at.Epoch = tab.drops.epochAfter(at.Epoch)
+		}
+		if tab := tg.find(at); tab != nil {
+			order.at, order.ordered, order.epoch, order.ended = tab, o.Tablets[i].Epoch, at.Epoch, make(chan struct{})
 			drops[i] = new(order)
 			tab.waitingDrops = append(tab.waitingDrops, drops[i])
 			cooldown = max(cooldown, time.Until(tab.cooldownEnds))
@@ -216,11 +213,16 @@ func (tg *Group) takeDrops(tab *tabletState) (taken []*waitingDrop) {
 			return due
 		})
 	}
+	tab.drops.follow(tab.Row().Epoch, tab.Row().Ticket)
 	tg.mu.Unlock()
 	then := tab.Data.Contents()
 	for _, d := range waiting {
 		if tab.Row().AlteredSince(d.version) {
 			d.end(errs.New(errs.Busy, "the table was altered while the drop waited"))
+			continue
+		}
+		if err := tab.drops.judge(d); err != nil {
+			d.end(err)
 			continue
 		}
 		next := d.apply(then)
@@ -363,9 +365,9 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 		tab := tg.stateOf(r.Tablet)
 		for _, d := range drops[tab] {
 			r.Next.Ticket = max(r.Next.Ticket, d.ticket)
-		}
-		for _, d := range realDrops(drops[tab]) {
-			r.Next.Contents = d.apply(r.Next.Contents.WithDropTime(d.rows, r.Data.Horizon()))
+			for _, rows := range d.left {
+				r.Next.Contents = r.Next.Contents.WithDropTime(rows, r.Data.Horizon()).Without(rows)
+			}
 		}
 		for i, s := range measured[tab].Slices { // Flushes have only added others after these.
 			r.Next.Contents.Slices[i].Bytes = s.Bytes
@@ -396,6 +398,11 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 	if err != nil {
 		return err
 	}
+	tg.mu.Lock()
+	for _, tab := range batch {
+		tab.drops.add(drops[tab], tab.Row().Epoch)
+	}
+	tg.mu.Unlock()
 	tg.beginCooldown(batch, began)
 	for _, d := range realDrops(wanted) {
 		d.at.DroppedSinceCompaction = true

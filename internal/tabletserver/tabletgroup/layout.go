@@ -50,6 +50,7 @@ type tabletState struct {
 	// No drop is committed before cooldownEnds, and those that come meanwhile wait. Both are guarded by Group.mu.
 	cooldownEnds time.Time
 	waitingDrops []*waitingDrop
+	drops        dropHistory
 	missed       *missedPauses // Nil unless its latest pause was abandoned.
 	splitting    splitting
 }

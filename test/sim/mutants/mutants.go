@@ -165,8 +165,13 @@ var mutants = []mutant{
 		[]string{"TestAReplacedServersLateCommitsChangeNothing"},
 	},
 	{
-		"ignore the ticket of a drop of rows", "internal/master/servermgr/orders.go",
-		" || row.Ticket > drop.Ticket {", " {",
+		"ignore the ticket of a drop of rows", "internal/tabletserver/tabletgroup/drophistory.go",
+		"if d.ticket < h.forgotten {", "if false {",
+		[]string{"TestALateDropSparesRowsWrittenAfterItsRepeat"},
+	},
+	{
+		"drop the rows of a later drop again", "internal/tabletserver/tabletgroup/drophistory.go",
+		"(later || itself)", "itself",
 		[]string{"TestALateDropSparesRowsWrittenAfterItsRepeat"},
 	},
 	{
