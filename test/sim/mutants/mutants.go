@@ -180,8 +180,8 @@ var mutants = []mutant{
 		[]string{"TestALateDropSparesRowsWrittenAfterItsRepeat"},
 	},
 	{
-		"call off a drop without a new epoch", "internal/tabletserver/tabletgroup/drop.go",
-		"r.Next.Epoch++\n", "r.Next.Epoch += uint64(min(len(realDrops(drops[tg.stateOf(r.Tablet)])), 1))\n",
+		"ignore that a drop was called off", "internal/tabletserver/tabletgroup/drophistory.go",
+		"if past.cancels && later &&", "if false &&",
 		[]string{"TestACancelledDropTakesNobodysNextWrite"},
 	},
 	{
