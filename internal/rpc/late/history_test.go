@@ -64,7 +64,7 @@ func TestAFloodOfOtherRowsLetsNoLateWriteInAndKeepsNoLiveOneOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, rows, next := newServer(t), make([]Row, 1000), rand.New(rand.NewPCG(1, 2))
 		flood := func() {
-			for range generations * manySlots / len(rows) {
+			for range mostGenerations * manySlots / len(rows) {
 				for i := range rows {
 					rows[i] = Row(next.Uint64())
 				}
@@ -80,6 +80,33 @@ func TestAFloodOfOtherRowsLetsNoLateWriteInAndKeepsNoLiveOneOut(t *testing.T) {
 		flood()
 		if s.write(Validity{Sender: 2, Wanted: place, Place: place}, 0) != 0 {
 			t.Error("it was refused again")
+		}
+	})
+}
+
+func TestBugABusyServerRefusesWritesThatConflictWithNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, rows, next := newServer(t), make([]Row, 1000), rand.New(rand.NewPCG(1, 2))
+		for second := range 3 {
+			time.Sleep(time.Millisecond)
+			sent := s.guard.Elapsed()
+			for range 1000 {
+				for i := range rows {
+					rows[i] = Row(next.Uint64())
+				}
+				time.Sleep(time.Millisecond)
+				s.write(Validity{Sender: 1}, rows...)
+			}
+			if s.write(Validity{Sender: 2, Wanted: sent}, Row(next.Uint64())) != 0 {
+				t.Errorf("in second %d, a write that had waited for a million other rows was refused", second)
+			}
+		}
+		for range generations {
+			time.Sleep(generationLife)
+			s.write(Validity{Sender: 1}, 0)
+		}
+		if n := len(s.history.generations); n > generations {
+			t.Errorf("a server that is quiet again keeps %d generations", n)
 		}
 	})
 }
