@@ -70,6 +70,26 @@ func (r *rig) answer(v *View, request *wire.ReadRequest) (s sent) {
 	return s
 }
 
+// wholeAnswer asks for the rest, as a client does, since an answer that takes long ends early. Any other must be whole.
+func (r *rig) wholeAnswer(v *View, request wire.ReadRequest) sent {
+	began := time.Now()
+	s := r.answer(v, &request)
+	if time.Since(began) < time.Second || s.rest == nil {
+		return s
+	}
+	if request.Limit > 0 {
+		rows := slices.CompactFunc(slices.Clone(s.answer), func(a, b cell.Cell) bool { return bytes.Equal(a.Row, b.Row) })
+		if request.Limit -= int64(len(rows)); request.Limit <= 0 {
+			return s
+		}
+	}
+	if request.Ranges = request.Ranges.Intersect(*s.rest); len(request.Ranges) == 0 {
+		return s
+	}
+	more := r.wholeAnswer(v, request)
+	return sent{append(s.answer, more.answer...), append(s.all, more.all...), s.named + more.named, more.rest}
+}
+
 // filtered returns the first rows of what a filter lets through of some cells.
 func (r *rig) filtered(cells []cell.Cell, tree *filter.Tree, limit int64) []cell.Cell {
 	program, err := filter.Compile(r.Context(), tree)
@@ -117,11 +137,8 @@ func (h *history) compareSent(v *View, m model, set keys.Set) sent {
 	if h.IntN(2) == 0 {
 		request.Filter = new(h.filter(0))
 	}
-	began := time.Now()
-	s := h.answer(v, request)
-	timedOut := time.Since(began) >= time.Second && s.rest != nil // An answer may then end between any two rows.
+	s := h.wholeAnswer(v, *request)
 	want := h.filtered(m.scan(set, request.Reverse), request.Filter, request.Limit)
-	want = slices.DeleteFunc(want, func(c cell.Cell) bool { return timedOut && s.rest.Contains(c.Row) })
 	h.agree(s.answer, want, []any{request, request.Filter}, request.Reverse)
 	for _, c := range s.all {
 		live := func(l cell.Cell) bool { // A filter may have stripped the value.
