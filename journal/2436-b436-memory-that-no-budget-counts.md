@@ -14,12 +14,17 @@ Heap profiles show seven copies of the row alive at once: the gateway's batch, i
 
 The fields of a small batch now take room like those of any other request.
 
-The copies are open, and no fix was tried. Dropping two would still leave the server at its limit, so it takes changes to the codec, the block's decoder and the flush together. The ordinary blocks of scans were not measured.
+Five copies of the row are left. The owner lets go of the frame once it has decoded it, and a column of 64 MiB or more is read where it lies. So that it can be, it is compressed only if that halves it.
+A batch grows once for a row, a large blob is compressed in its output's memory, and a flush encodes a large cell without copying it first. The same write now takes the server to about 1,550 MiB, and a compressible one to less.
+
+Scans were measured too: 64 of eight files held 541 MiB, nearly all of it read ahead. While all scans hold over 128 MiB, they now read 16 KiB or one block at a time. None waits or is refused.
 
 ## Test
 
-`admission.TestBugTheFieldsOfASmallBatchNeedNoRoom`. `e2e.TestBugTheLargestRowTakesAServerOverItsMemory` is expected to fail.
+`admission.TestBugTheFieldsOfASmallBatchNeedNoRoom`, `e2e.TestBugTheLargestRowTakesAServerOverItsMemory`, `tablet.TestBugScansReadAheadWithoutBound` and `block.TestHugeValuesSurviveAndTheirEncodingIsLeftAlone`.
 
 ## Cost
 
-A batch of over 1 KiB that has anything but everyday puts is walked once more before it is decoded. Not measured.
+A batch of over 1 KiB that has anything but everyday puts is walked once more before it is decoded. A cell of over 64 MiB that shrinks by less than half is stored as it is.
+Each read from storage changes one shared counter, and very many long scans at once make smaller reads. Not timed.
+The largest row still goes on top of the budgets, so the limit has been shown only for a server whose other budgets are not full.

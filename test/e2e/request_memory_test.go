@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -444,15 +445,24 @@ func TestBugReadsOfLargeCellsAreNotBounded(t *testing.T) {
 
 func TestBugTheLargestRowTakesAServerOverItsMemory(t *testing.T) {
 	testkit.Slow(t)
+	few := []int{cell.MaxValueBytes, cell.MaxValueBytes, 55 << 20}
+	t.Run("noise", func(t *testing.T) { writeLargestRow(t, few, 0) })
+	t.Run("compressible", func(t *testing.T) { writeLargestRow(t, few, 52) })
+	t.Run("versions", func(t *testing.T) { writeLargestRow(t, slices.Repeat([]int{1 << 20}, 255), 10) })
+}
+
+func writeLargestRow(t *testing.T, sizes []int, percentZeros int) {
 	r, server := swellRig(t)
 	gateway := bigtablepb.NewBigtableClient(r.gatewayOf(server, r.token("caller", api.Grants{Write: []string{rigTable}})))
 	request := &bigtablepb.MutateRowRequest{TableName: "projects/p/instances/i/tables/" + rigTable, RowKey: []byte("row")}
-	for i, size := range []int{cell.MaxValueBytes, cell.MaxValueBytes, 55 << 20} {
-		set := &bigtablepb.Mutation_SetCell{FamilyName: "f", ColumnQualifier: []byte{byte(i)}, Value: noise(i, size)}
+	for i, size := range sizes {
+		set := &bigtablepb.Mutation_SetCell{FamilyName: "f", ColumnQualifier: []byte{byte(i % 3)}, TimestampMicros: int64(i) * 1000, Value: noise(i, size)}
+		clear(set.Value[:size/100*percentZeros])
 		request.Mutations = append(request.Mutations, &bigtablepb.Mutation{Mutation: &bigtablepb.Mutation_SetCell_{SetCell: set}})
 	}
 	r.must(backoff.Until(r.ctx, func() error { _, err := gateway.MutateRow(r.ctx, request); return err }))
-	if peak := peakMemory(t, server.PID); peak > statedBytes {
-		testkit.KnownBug(t, 436)("the server took %d MiB, and may take %d", peak>>20, statedBytes>>20)
+	peak := peakMemory(t, server.PID)
+	if t.Logf("the server took %d MiB", peak>>20); peak > statedBytes {
+		t.Errorf("the server took %d MiB, and may take %d", peak>>20, statedBytes>>20)
 	}
 }

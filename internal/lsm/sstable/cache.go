@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 
@@ -46,6 +47,8 @@ type Cache struct {
 	pieces    *otter.Cache[pieceKey, piece]
 	indexes   newIndexes
 	admission *admission
+
+	ahead atomic.Int64 // The bytes of the latest reads of all open scans.
 }
 
 // decodedBlocks are lent to cursors.

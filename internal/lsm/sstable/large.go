@@ -14,7 +14,7 @@ type Room func(bytes int64) (leave func(), err error)
 
 func isLargeCell(b *block.Block) bool { return b.Len() == 1 && b.Size() > largeCellBytes }
 
-// addLargeCell writes the span's block at once, and keeps no memory of its size.
+// addLargeCell writes the span's block at once. Of a parked one it keeps no memory.
 func (w *Writer) addLargeCell(s block.Span) error {
 	if s.Block.Parked() {
 		leave, err := w.Room(int64(s.Block.Size()) * largeCellCopies)
@@ -23,9 +23,11 @@ func (w *Writer) addLargeCell(s block.Span) error {
 		}
 		defer leave()
 		defer s.Block.Unload()
+		defer func() { w.largeCell = nil }()
 	}
 	if err := s.Block.Load(); err != nil {
 		return err
 	}
-	return w.add(s, s.Block.EncodeUpTo(nil, block.Small, w.Blocks))
+	w.largeCell = s.Block.EncodeUpTo(w.largeCell[:0], block.Small, w.Blocks)
+	return w.add(s, w.largeCell)
 }

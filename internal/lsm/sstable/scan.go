@@ -20,6 +20,8 @@ const (
 	firstReadBytes = 16 << 10
 	readGrowth     = 4
 	maxReadBytes   = 1 << 20
+	// While all a cache's scans hold over maxAheadBytes of what they have read, they read no further ahead than at first.
+	maxAheadBytes = 128 << 20
 
 	// A range this short is fetched whole: a second round trip would cost more.
 	shortRangeBytes = 128 << 10
@@ -98,6 +100,7 @@ type cursor struct {
 	top       index // Nil before the first Next.
 	walk      walk
 	readBytes int64 // The limit of the next read.
+	ahead     int64 // Its part of Cache.ahead.
 
 	block    *block.Block // Nil until one is needed.
 	from, to int          // Its cells that are still to be yielded.
@@ -182,6 +185,7 @@ func (c *cursor) Ready() bool {
 
 func (c *cursor) Close() {
 	c.releaseBlock()
+	c.holdAhead(0)
 	c.close()
 	c.err = io.ErrClosedPipe
 }
@@ -355,6 +359,9 @@ func (c *cursor) readAhead(at extent) extent {
 	if short {
 		limit = shortRangeBytes
 	}
+	if !c.bulk && c.cache.ahead.Load() > maxAheadBytes {
+		limit = firstReadBytes
+	}
 	c.readBytes = max(c.readBytes, min(c.readBytes*readGrowth, maxReadBytes))
 	for i := range w.blocks {
 		next := w.peek(w.blocks, i)
@@ -367,5 +374,15 @@ func (c *cursor) readAhead(at extent) extent {
 			break
 		}
 	}
+	if !c.bulk {
+		c.holdAhead(at.length())
+	}
 	return at
+}
+
+func (c *cursor) holdAhead(bytes int64) {
+	if bytes != c.ahead {
+		c.cache.ahead.Add(bytes - c.ahead)
+		c.ahead = bytes
+	}
 }

@@ -82,6 +82,8 @@ type Writer struct {
 	// one that the next series shared could seldom be sent to a client as it is.
 	continues bool
 
+	largeCell []byte // The latest, encoded.
+
 	*scratch
 }
 

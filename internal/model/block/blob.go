@@ -2,6 +2,7 @@ package block
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
@@ -18,6 +19,9 @@ const (
 	// Under these lengths a compressor seldom repays the cost of starting it.
 	minS2Bytes   = 192
 	minZstdBytes = 64
+
+	// A blob of hugeBytes or more is compressed only if that halves it. Otherwise it is read where it lies, which spares a copy.
+	hugeBytes = 64 << 20
 
 	// zstdWindowBytes is more than most blocks, and bounds each encoder's memory.
 	zstdWindowBytes = 256 << 10
@@ -37,11 +41,21 @@ func (e *encoder) blobWith(effort Effort, dst, data []byte) []byte {
 		method, packed = blobZstd, e.zstd(data)
 	case effort != Raw && effort != Light && len(data) >= minS2Bytes && len(data) <= MaxBytes:
 		// Even noise may be repeated, and s2 finds that out at the speed of a copy.
-		e.compressed = s2.Encode(e.compressed[:cap(e.compressed)], data) //nolint:staticcheck // Deprecated, but faster than LZ4: journal 010.
-		method, packed = blobS2, e.compressed
+		scratch := e.compressed
+		if len(data) > maxPooledBytes { // If it stays as it is, the same memory serves for that.
+			dst = slices.Grow(dst, s2.MaxEncodedLen(len(data)))
+			scratch = dst[len(dst):]
+		}
+		method, packed = blobS2, s2.Encode(scratch[:cap(scratch)], data) //nolint:staticcheck // Deprecated, but faster than LZ4: journal 010.
+		if len(data) <= maxPooledBytes {
+			e.compressed = packed
+		}
 	}
-	if len(packed) >= len(data)-len(data)/32 {
+	if len(packed) >= len(data)-len(data)/32 || len(data) >= hugeBytes && len(packed) > len(data)/2 {
 		return append(append(dst, blobStored), data...)
+	}
+	if len(data) > maxPooledBytes {
+		dst = slices.Clip(dst) // What follows may be packed itself.
 	}
 	return append(appendInt(append(dst, method), len(packed)), packed...)
 }
@@ -66,6 +80,17 @@ func (e *encoder) zstd(data []byte) []byte {
 		return data
 	}
 	return e.zstdOutput.Bytes()
+}
+
+// data makes a blob of a size the data of c.
+func (d *decoder) data(c *column, size int) {
+	if size >= hugeBytes && len(d.rest) > size && d.rest[0] == blobStored {
+		d.byte()
+		c.data, c.lent = slices.Clip(d.bytes(size)), true
+		return
+	}
+	c.data = resize(c.data, size)
+	d.blob(c.data)
 }
 
 // blob fills out exactly.

@@ -228,6 +228,11 @@ func (b *Block) AddRow(cells []cell.Cell) {
 		return
 	}
 	if b.change(); !b.endsWithColumnsOf(cells) {
+		valueBytes := 0
+		for i := range cells {
+			valueBytes += len(cells[i].Value)
+		}
+		b.values.data = slices.Grow(b.values.data, valueBytes)
 		b.Add(&cells[0])
 		for i := 1; i < len(cells); i++ {
 			b.rows.repeatLast()

@@ -26,12 +26,17 @@ type column struct {
 	scattered bool
 	saved     int // By how much data is shorter for it.
 
+	lent bool // data is part of an encoded block, and must not be written to.
+
 	period, misses int // For addName: how far back it last found an item, and how many it has not found since.
 }
 
 type place struct{ from, to uint32 }
 
 func (c *column) reset() {
+	if c.lent {
+		c.data, c.lent = nil, false
+	}
 	c.count, c.width, c.stride, c.scattered, c.saved = 0, 0, 0, false, 0
 	c.data, c.places, c.period, c.misses = c.data[:0], c.places[:0], 0, 0
 }

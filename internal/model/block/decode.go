@@ -65,18 +65,19 @@ func (d *decoder) columnPart(c *column, count, room, from, to int) {
 
 func (d *decoder) ofOneWidth(c *column, encoding byte, count, room int) {
 	width := d.int(room / count)
-	if encoding == asConstant {
-		c.data, c.count, c.width = resize(c.data, width), count, width
-	} else {
-		c.setFixed(width, count)
-	}
 	switch encoding {
 	case asLanes:
+		c.setFixed(width, count)
 		d.lanes(c, 0, count)
 	case asPlanes:
+		c.setFixed(width, count)
 		d.planes(c)
+	case asConstant:
+		c.count, c.width = count, width
+		d.data(c, width)
 	default:
-		d.blob(c.data)
+		c.count, c.width, c.stride = count, width, width
+		d.data(c, width*count)
 	}
 }
 
@@ -99,8 +100,8 @@ func (d *decoder) uneven(c *column, count, room int) {
 		c.places[i] = place{uint32(size), uint32(size + length)}
 		size += length
 	}
-	c.data, c.count = resize(c.data, int(size)), count
-	d.blob(c.data)
+	c.count = count
+	d.data(c, int(size))
 }
 
 func (d *decoder) prefixed(c *column, count, room int) {

@@ -108,7 +108,7 @@ func (e *encoder) cells(dst []byte, families, qualifiers, values *column) []byte
 		return e.column(e.keys(e.keys(dst, families), qualifiers), values, false)
 	}
 	e.packLabels()
-	if dst = e.names(e.names(dst, families), qualifiers); e.effort == Light {
+	if dst = e.names(e.names(dst, families), qualifiers); e.effort == Light || values.size() >= hugeBytes {
 		return e.column(dst, values, false)
 	}
 	return e.grouped(dst, values)
