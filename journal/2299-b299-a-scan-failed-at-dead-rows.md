@@ -16,7 +16,7 @@ Ending the inner merge with an error was considered. The outer one would then ha
 
 An independent test of the first fix found that each key of a multi-get began with new patience, and that each rule version doubled the time to a mark. Both are mended, and `mergeiter` has a test for each. A second test found the first fault again in nested merges. The first cure for that gave all levels one patience, and the model's scans never ended.
 
-One row is still read in one answer, however many dead cells it has.
+One row is still read in one answer, however many dead cells it has: see [B518](2518-b518-one-huge-dead-row.md).
 
 ## Test
 

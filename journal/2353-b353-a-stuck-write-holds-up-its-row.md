@@ -10,11 +10,14 @@ The record is in the log, and can be neither synced nor taken back.
 
 ## Fix
 
-None. The fix of B235 stays, since a row that changes after its write has returned is a wrong answer, and this is a wait. While no disk takes a byte, the call must hang (against P21), or the read must, or the row may change later. A scan with a limit could be spared if it ends before the row.
+A scan is now answered up to the first such row, in either direction, and waits only if it goes on.
+
+Reads of the row itself still wait, and so do reductions of a range that has it. The record may or may not be on a disk. To answer with the old value is wrong if it is synced later, and with the new one if the power is cut first.
+So while no disk takes a byte, the call must hang (against P21), or the read must, or the row may change later (B235). Only a note in etcd that voids the log's tail could settle it, and every recovery and off-site copy would have to obey that. It was not built: a wrong note loses acknowledged writes.
 
 ## Test
 
-`TestBugAWriteThatCannotBeSyncedHoldsUpScansThatEndBeforeIt` is the expected failure.
+`sim.TestBugAWriteThatCannotBeSyncedHoldsUpScansThatEndBeforeIt` now passes. `sim.TestBugAWriteThatCannotBeSyncedHoldsUpReadsOfItsRow` is the expected failure.
 
 ## Cost
 

@@ -829,6 +829,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2424](2424-b424-a-master-was-removed-unasked.md) B424: `remove-master` did not ask whether nodes knew another master
 - [2198](2198-b198-a-lost-offsite-log-can-be-given-up.md) B198: a lost object of off-site log could not be given up
 - [2087](2087-b87-turns-by-token.md) B87: a token's slow filters kept others from very large rows
+- [2123](2123-b123-a-cancelled-call-over-a-slow-link.md) B123: over a very slow link, a cancelled call returns late
+- [2125](2125-b125-a-distant-writer-holds-up-a-row.md) B125: a distant writer of a busy row holds up its other writers
 - [2435](2435-b435-cancelled-calls-with-long-headers.md) B435: a flood of cancelled calls could still hold up a connection's writes
 - [2436](2436-b436-memory-that-no-budget-counts.md) B436: the largest row takes a server over its memory limit
 - [2431](2431-b431-a-volume-was-listed-in-one-call.md) B431: a large volume had to be listed in one call
@@ -908,3 +910,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2495](2495-b495-a-parquet-export-could-not-be-resumed.md) B495: an export to Parquet could not be resumed
 - [2496](2496-b496-documents-disagreed.md) B496: documents disagreed in 30 places
 - [2531](2531-b531-a-recovery-test-had-lost-its-case.md) B531: a test of recovery had lost its case (K96)
+- [2517](2517-b517-the-history-forgot-too-soon.md) B517: a busy server refused writes that conflicted with nothing
+- [2518](2518-b518-one-huge-dead-row.md) B518: no scan or count could pass one huge dead row
+- [2519](2519-b519-a-test-accepted-a-short-answer.md) B519: the tablet's test against its model accepted a short answer

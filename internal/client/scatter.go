@@ -8,6 +8,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -176,12 +177,12 @@ func (s *scatter) send(ctx context.Context) {
 func (s *scatter) call(ctx context.Context, call *scatterCall, silence time.Duration) {
 	c, addr, began := s.table.client, call.owner.server.Addr, time.Now()
 	request := s.request
-	request.Spare = call.spare
+	request.Spare, request.Pulses = call.spare, true
 	request.Table, request.Ranges = call.owner.tablets.Table(), make([]keys.Range, len(call.pieces))
 	for i, p := range call.pieces {
 		request.Ranges[i] = p.Range
 	}
-	call.reply, call.err = watched(ctx, c, addr, wire.Reduce, &request, func(_ context.Context, silent time.Duration) error {
+	call.reply, call.err = c.reduceAt(ctx, addr, &request, func(_ context.Context, silent time.Duration) error {
 		if silent < silence && c.answers(addr) {
 			return nil
 		}
@@ -189,6 +190,25 @@ func (s *scatter) call(ctx context.Context, call *scatterCall, silence time.Dura
 	})
 	call.took = time.Since(began)
 	s.ended <- call
+}
+
+// reduceAt makes one call, whose silence begins anew with each pulse.
+func (c *Client) reduceAt(ctx context.Context, addr string, request *wire.ReduceRequest, hopeless judge) (*wire.ReduceReply, error) {
+	w := newWatch(ctx)
+	defer w.close()
+	w.start(hopeless)
+	c.directory.KeepUp(addr)
+	call, err := rpc.Stream[wire.ReduceRequest](wire.Reduce).Open(w.ctx, c.pool, addr, request)
+	if err != nil {
+		return nil, w.stop(err)
+	}
+	defer call.Close()
+	for ; ; w.start(hopeless) {
+		reply := new(wire.ReduceReply)
+		if err := w.stop(call.RecvValue(reply)); err != nil || call.Ended() {
+			return reply, err
+		}
+	}
 }
 
 // settle takes in a call that has ended. A setback is a reason to wait before going on.

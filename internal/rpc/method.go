@@ -35,6 +35,11 @@ func (m Method[Request, Reply]) Call(ctx context.Context, pool *Pool, addr strin
 
 // Handle has s answer the method with f. A nil reply stands for an empty one.
 func (m Method[Request, Reply]) Handle(s *Server, f func(context.Context, *Request) (*Reply, error)) {
+	m.HandleWithPeer(s, func(ctx context.Context, request *Request, _ *Peer) (*Reply, error) { return f(ctx, request) })
+}
+
+// HandleWithPeer is Handle for a method that may send messages ahead of its reply, to a caller that has opened it as a Stream.
+func (m Method[Request, Reply]) HandleWithPeer(s *Server, f func(context.Context, *Request, *Peer) (*Reply, error)) {
 	s.register(string(m), m.handler(f))
 	requestTypes.Store(string(m), reflect.TypeFor[Request]())
 }
@@ -45,13 +50,13 @@ func (m Method[Request, Reply]) HandleLong(s *Server, f func(context.Context, *R
 	s.Supervise(0, string(m))
 }
 
-func (m Method[Request, Reply]) handler(f func(context.Context, *Request) (*Reply, error)) handler {
+func (m Method[Request, Reply]) handler(f func(context.Context, *Request, *Peer) (*Reply, error)) handler {
 	return func(ctx context.Context, payload []byte, peer *Peer) ([][]byte, error) {
 		ctx, request, err := accept[Request](ctx, string(m), payload, peer)
 		if err != nil {
 			return nil, err
 		}
-		reply, err := f(ctx, request)
+		reply, err := f(ctx, request, peer)
 		if err != nil {
 			return nil, err
 		}
@@ -112,6 +117,7 @@ func accept[Request any](ctx context.Context, method string, payload []byte, pee
 	} else if err != nil {
 		return nil, nil, errs.New(errs.Invalid, "malformed %s request: %w; check that both ends run the same version", method, err)
 	}
+	peer.session.large = nil // The request shares no memory with it.
 	ctx, err := peer.session.authorize(ctx, method, request)
 	return ctx, request, err
 }

@@ -41,7 +41,7 @@ func (s *server) handleData(calls *rpc.Server) {
 	wire.Modify.Handle(calls, s.modify)
 	wire.PutIfAbsent.Handle(calls, s.putIfAbsent)
 	wire.Read.Handle(calls, s.read)
-	wire.Reduce.Handle(calls, s.reduce)
+	wire.Reduce.HandleWithPeer(calls, s.reduce)
 	wire.Forward.Handle(calls, s.gone.forward)
 	wire.Unflushed.Handle(calls, s.unflushed)
 	wire.ReadBackup.Handle(calls, s.readBackup)
@@ -225,7 +225,10 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 		return err
 	}
 	defer program.stop()
-	if err := tg.AwaitAbandoned(ctx, request.Table, request.Ranges); err != nil {
+	var reach keys.Range
+	if before, ok := tg.BeforeAbandoned(request.Table, request.Ranges, request.Reverse); ok {
+		reach, request.Ranges = before, request.Ranges.Intersect(before)
+	} else if err := tg.AwaitAbandoned(ctx, request.Table, request.Ranges); err != nil {
 		return err
 	}
 	first := request.Ranges[0].Start
@@ -240,6 +243,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	defer snapshot.Close()
 	logged := wire.LogMark{Writer: tg.Owner.Incarnation, Position: tg.Log.Durable()}
 	options := tablet.ScanOptions{Reverse: request.Reverse, Once: request.Once, Wanted: request.Filter.Bounds(), Patience: scanreply.Patience()}
+	options.Patience.Pulse = func() { _ = peer.Send(new(wire.Chunk).Pieces()...) } // If the caller has gone, the answer fails too.
 	cells := snapshot.Scan(s.files.WithBucketLimit(ctx), request.Ranges, options)
 	defer cells.Close()
 	var metered *meteredCursor
@@ -251,7 +255,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	scratch := peer.Buffer(scanreply.ScratchBytes)
 	trace := slowlog.Of(ctx)
 	defer trace.Spent("scan")
-	return program.stream(cells, request, snapshot.Tablet, scratch, func(chunk *wire.Chunk) error {
+	return program.stream(cells, request, snapshot.Tablet.Intersect(reach), scratch, func(chunk *wire.Chunk) error {
 		if err := snapshot.Confirm(ctx); err != nil {
 			return err
 		}

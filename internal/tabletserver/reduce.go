@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/reduce"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
@@ -61,7 +63,7 @@ type reduction struct {
 
 var lastRows = sync.Pool{New: func() any { return new(reduce.FirstRows) }}
 
-func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest) (*wire.ReduceReply, error) {
+func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest, peer *rpc.Peer) (*wire.ReduceReply, error) {
 	tg, err := s.dataGroup(request.Table)
 	if err != nil {
 		return nil, err
@@ -82,6 +84,9 @@ func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest) (*wire
 	}
 	if err := tg.AwaitAbandoned(ctx, request.Table, request.Ranges); err != nil {
 		return nil, err
+	}
+	if request.Pulses {
+		r.patience.Pulse = func() { _ = peer.Send(codec.Marshal(wire.ReduceReply{})) } // If the caller has gone, the reply fails too.
 	}
 	r.open = func(rows keys.Range) (*tabletgroup.Snapshot, error) {
 		if r.options.Reverse {
@@ -253,7 +258,7 @@ func (r *reduction) lastRow(ctx context.Context, rows, here, part keys.Range) (w
 // fold reduces rows of the open snapshot. It returns the keys beyond those that it reached, or nil if there are none.
 func (r *reduction) fold(ctx context.Context, rows keys.Range) (rest *keys.Range, err error) {
 	options := r.options
-	r.patience, options.Patience = block.Patience{Limit: maxReduceTime / 2}, &r.patience
+	r.patience, options.Patience = block.Patience{Limit: maxReduceTime / 2, Pulse: r.patience.Pulse}, &r.patience
 	cells := r.snapshot.Scan(ctx, keys.Set{rows}, options)
 	defer cells.Close()
 	if r.filter != nil {

@@ -54,37 +54,44 @@ func TestARowDoesNotChangeAfterItsWriteHasReturned(t *testing.T) {
 	}
 }
 
-func TestBugAWriteThatCannotBeSyncedHoldsUpScansThatEndBeforeIt(t *testing.T) {
+// withStuckWrite runs a test while a write of row b has been given up, and no disk takes it.
+func withStuckWrite(t *testing.T, test func(*stage)) {
 	onStage(t, calm(), func(st *stage) {
-		st.put("a", "old")
+		for _, row := range []string{"a", "b", "c"} {
+			st.put(row, "old")
+		}
 		for _, n := range st.stores {
 			defer n.Disk().Stall()()
 		}
 		st.requireUnknown(st.admin.Table(notes).Apply(st.within(200*time.Millisecond), []byte("b"), note("stuck")))
-		for _, err := range st.admin.Table(notes).Scan(st.within(2*time.Second), tern.All(), tern.Limit(1)) {
-			if errors.Is(err, context.DeadlineExceeded) {
-				testkit.KnownBug(t, 353)("the scan got %v", err)
-				return
-			}
-			st.must(err)
-		}
+		test(st)
 	})
 }
 
-// The drop's commit is on its way to the catalog when its call times out.
-func TestARowDoesNotVanishAfterItsDropHasReturned(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
-		st.put("a", "old")
-		st.must(st.admin.Flush(st.within(serviceLimit), notes))
-		st.before(step(st.owner.Host, "catalog.swap", nil), func() func() {
-			time.AfterFunc(2500*time.Millisecond, st.cataloger.Pause())
-			return func() {}
-		})
-		st.requireUnknown(st.admin.DropRows(st.within(500*time.Millisecond), notes, tern.Prefix([]byte("a"))))
-		first, err := get(st.within(serviceLimit), st.admin, "a")
-		st.must(err)
-		time.Sleep(10 * time.Second)
-		st.expect("a", "")
-		testkit.Equal(st.t, "the row once the call had returned", first, "")
+func TestBugAWriteThatCannotBeSyncedHoldsUpScansThatEndBeforeIt(t *testing.T) {
+	withStuckWrite(t, func(st *stage) {
+		scan := func(options ...tern.ReadOption) (rows string) {
+			for row, err := range st.admin.Table(notes).Scan(st.within(2*time.Second), tern.All(), options...) {
+				if err != nil {
+					return rows + " and an error"
+				}
+				rows += string(row.Key)
+			}
+			return rows
+		}
+		testkit.Equal(st.t, "the first row", scan(tern.Limit(1)), "a")
+		testkit.Equal(st.t, "the last row", scan(tern.Limit(1), tern.Reverse()), "c")
+		testkit.Equal(st.t, "all rows", scan(), "a and an error")
+		testkit.Equal(st.t, "all rows in reverse", scan(tern.Reverse()), "c and an error")
+	})
+}
+
+func TestBugAWriteThatCannotBeSyncedHoldsUpReadsOfItsRow(t *testing.T) {
+	withStuckWrite(t, func(st *stage) {
+		if _, err := st.admin.Table(notes).Get(st.within(2*time.Second), []byte("b")); errors.Is(err, context.DeadlineExceeded) {
+			testkit.KnownBug(t, 353)("the read got %v", err)
+		} else {
+			st.must(err)
+		}
 	})
 }

@@ -40,3 +40,27 @@ func TestBugAScanCannotPassALongStretchOfDeletedRows(t *testing.T) {
 		testkit.Equal(st.t, "the count", count, live)
 	})
 }
+
+func TestBugAScanCannotPassOneHugeDeletedRow(t *testing.T) {
+	testkit.Slow(t)
+	onStage(t, calm(), func(st *stage) {
+		table, value := st.admin.Table(notes), []byte(noise(900_000))
+		for i := range 100 {
+			st.must(table.Put(st.within(serviceLimit), []byte("a"), "f", fmt.Append(nil, i), value))
+		}
+		st.put("b", "live")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.must(table.Delete(st.within(serviceLimit), []byte("a")))
+		defer st.always(world.Tardy, step(st.owner.Host, string(storerpc.Read), nil))()
+		rows := ""
+		for row, err := range table.Scan(st.ctx, tern.All()) {
+			st.must(err)
+			rows += string(row.Key)
+		}
+		testkit.Equal(st.t, "the rows", rows, "b")
+
+		count, err := table.Count(st.ctx, tern.All())
+		st.must(err)
+		testkit.Equal(st.t, "the count", count, 1)
+	})
+}

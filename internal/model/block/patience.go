@@ -9,10 +9,13 @@ import (
 // The cursors of one scan may use it in turn. A nil Patience never ends.
 type Patience struct {
 	Limit time.Duration
+	// Pulse, unless it is nil, is called once in each Limit while cells keep coming. No mark can show progress within a row.
+	Pulse func()
 
 	fetches int       // Since something was yielded.
 	since   time.Time // Of the second of those.
 	overAt  []byte    // The row at which the limit had passed.
+	pulsed  time.Time
 	inner   *Patience
 }
 
@@ -22,7 +25,7 @@ func (p *Patience) Inner() *Patience {
 		return nil
 	}
 	if p.inner == nil {
-		p.inner = &Patience{Limit: p.Limit}
+		p.inner = &Patience{Limit: p.Limit, Pulse: p.Pulse}
 	}
 	return p.inner
 }
@@ -39,7 +42,13 @@ func (p *Patience) Fetched(row []byte) {
 	if p == nil {
 		return
 	}
-	if p.fetches++; p.fetches == 2 { // So a scan of live cells never reads the clock.
+	if p.Pulse != nil && time.Since(p.pulsed) >= p.Limit {
+		if !p.pulsed.IsZero() {
+			p.Pulse()
+		}
+		p.pulsed = time.Now()
+	}
+	if p.fetches++; p.fetches == 2 {
 		p.since = time.Now()
 	} else if p.fetches > 2 && p.overAt == nil && time.Since(p.since) >= p.Limit {
 		p.overAt = append([]byte{}, row...)

@@ -35,6 +35,8 @@ type ReduceRequest struct {
 	Once      bool           `cbor:"6,keyasint,omitempty"` // As in a ReadRequest.
 	// Spare is how many more calls the caller could make to this server at once. See Outcome.Cuts.
 	Spare int `cbor:"7,keyasint,omitempty"`
+	// Pulses lets the server send empty replies ahead of the real one, to show that it is getting on within a huge row.
+	Pulses bool `cbor:"8,keyasint,omitempty"`
 }
 
 // ReduceReply reduces exactly those rows that its Outcomes say have been dealt with. So a caller that takes

@@ -1,6 +1,7 @@
 package tabletgroup
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"slices"
@@ -83,7 +84,7 @@ func (tg *Group) endFlight(f *flight) bool {
 
 // AwaitAbandoned comes before a client's read. It waits for the writes to its rows whose callers may have returned without an outcome.
 func (tg *Group) AwaitAbandoned(ctx context.Context, table ids.Table, ranges []keys.Range) error {
-	abandoned := tg.abandoned(table, ranges)
+	abandoned, _ := tg.abandoned(table, ranges)
 	if len(abandoned) == 0 {
 		return nil
 	}
@@ -106,6 +107,21 @@ func (tg *Group) AwaitAbandoned(ctx context.Context, table ids.Table, ranges []k
 	return nil
 }
 
+// BeforeAbandoned returns the keys that a scan passes before the first row for which AwaitAbandoned may wait.
+// It reports false if there is no such row, or the scan begins there.
+func (tg *Group) BeforeAbandoned(table ids.Table, ranges keys.Set, reverse bool) (before keys.Range, _ bool) {
+	_, doubtful := tg.abandoned(table, ranges)
+	if len(doubtful) == 0 {
+		return before, false
+	}
+	if reverse {
+		before.Start = doubtful[len(doubtful)-1].End
+	} else {
+		before.End = doubtful[0].Start
+	}
+	return before, len(before.Start)+len(before.End) > 0 && len(ranges.Overlapping(before)) > 0
+}
+
 func awaitDrops(ctx context.Context, drops []*flight) error {
 	for _, f := range drops {
 		select {
@@ -117,7 +133,8 @@ func awaitDrops(ctx context.Context, drops []*flight) error {
 	return nil
 }
 
-func (tg *Group) abandoned(table ids.Table, ranges []keys.Range) (found []*flight) {
+// abandoned also returns ranges that cover the rows in doubt.
+func (tg *Group) abandoned(table ids.Table, ranges []keys.Range) (found []*flight, doubtful keys.Set) {
 	now, cancellations := tg.Late.Elapsed(), tg.Late.Cancellations()
 	tg.flights.mu.RLock()
 	defer tg.flights.mu.RUnlock()
@@ -129,11 +146,11 @@ func (tg *Group) abandoned(table ids.Table, ranges []keys.Range) (found []*fligh
 		if rows == nil {
 			rows = keys.NewSet(ranges...)
 		}
-		if f.touches(rows) {
-			found = append(found, f)
+		if touched, touches := f.touches(rows); touches {
+			found, doubtful = append(found, f), append(doubtful, touched)
 		}
 	}
-	return found
+	return found, keys.NewSet(doubtful...)
 }
 
 func (f *flight) givenUp(guard *late.Guard) bool {
@@ -145,14 +162,24 @@ func (f *flight) givenUp(guard *late.Guard) bool {
 	return false
 }
 
-func (f *flight) touches(rows keys.Set) bool {
+// touches returns a range that covers what the flight changes of some rows, if anything.
+func (f *flight) touches(rows keys.Set) (keys.Range, bool) {
 	if f.drop != nil {
-		return len(rows.Overlapping(f.drop.rows.Intersect(f.drop.at.Keys))) > 0
+		dropped := f.drop.rows.Intersect(f.drop.at.Keys)
+		return dropped, len(rows.Overlapping(dropped)) > 0
 	}
+	var first, last []byte
+	found := false
 	for row := range f.rows {
-		if rows.Contains(row) {
-			return true
+		if !rows.Contains(row) {
+			continue
+		}
+		if !found || bytes.Compare(row, first) < 0 {
+			first = row
+		}
+		if found = true; bytes.Compare(row, last) > 0 {
+			last = row
 		}
 	}
-	return false
+	return keys.Range{Start: bytes.Clone(first), End: keys.After(last)}, found
 }
