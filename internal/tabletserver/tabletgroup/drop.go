@@ -398,11 +398,7 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 	if err != nil {
 		return err
 	}
-	tg.mu.Lock()
-	for _, tab := range batch {
-		tab.drops.add(drops[tab], tab.Row().Epoch)
-	}
-	tg.mu.Unlock()
+	tg.rememberDrops(batch, drops)
 	tg.beginCooldown(batch, began)
 	for _, d := range realDrops(wanted) {
 		d.at.DroppedSinceCompaction = true
@@ -413,6 +409,14 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 		return errs.New(errs.Unknown, "%s lost a tablet while it was dropping rows", tg.Owner.Name)
 	}
 	return nil
+}
+
+func (tg *Group) rememberDrops(batch []*tabletState, committed map[*tabletState][]*waitingDrop) {
+	tg.mu.Lock()
+	defer tg.mu.Unlock()
+	for _, tab := range batch {
+		tab.drops.add(committed[tab], tab.Row().Epoch)
+	}
 }
 
 // beginCooldown follows a drop whose pause began at a time. The wait of writes to blocked rows counts too.
