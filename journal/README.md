@@ -913,3 +913,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2517](2517-b517-the-history-forgot-too-soon.md) B517: a busy server refused writes that conflicted with nothing
 - [2518](2518-b518-one-huge-dead-row.md) B518: no scan or count could pass one huge dead row
 - [2519](2519-b519-a-test-accepted-a-short-answer.md) B519: the tablet's test against its model accepted a short answer
+- [2521](2521-b521-a-default-domain-ignored-a-given-one.md) B521: a default domain ignored a given one

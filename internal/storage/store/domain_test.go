@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -58,6 +59,53 @@ func TestBugNodesThatSwapHostsRefuseEachOther(t *testing.T) {
 			}
 			starting.Wait()
 			lease.Release()
+		})
+	}
+}
+
+// B521. The nodes of each case start in turn on one host.
+func TestBugANodeWithoutADomainIgnoresOneThatHasOne(t *testing.T) {
+	const refused = ""
+	type start struct{ name, flag, want string }
+	for name, c := range map[string]struct {
+		known  []registry.Store
+		starts []start
+	}{
+		"it comes second":                     {nil, []start{{"a", "rack", "rack"}, {"b", "", "rack"}, {"a", "rack", "rack"}, {"b", "", "rack"}}},
+		"it comes first":                      {nil, []start{{"b", "", "here"}, {"a", "rack", refused}, {"b", "", "here"}, {"a", "here", "here"}}},
+		"a person accepts":                    {nil, []start{{"b", "", "here"}, {"b", "here", "here"}, {"a", "rack", "rack"}}},
+		"the host is several domains already": {nil, []start{{"a", "one", "one"}, {"c", "two", "two"}, {"b", "", "here"}}},
+		"both were recorded at once": {
+			[]registry.Store{{Name: "a", Addr: "here:1", Domain: "rack", Run: 1}, {Name: "b", Addr: "here:1", Domain: "here", DomainOfHost: true, Run: 1}},
+			[]start{{"b", "", refused}, {"a", "rack", "rack"}, {"b", "", refused}, {"b", "here", "here"}},
+		},
+		"a node has moved in on a person's word": {
+			[]registry.Store{{Name: "a", Addr: "there:1", Domain: "there", DomainOfHost: true, Run: 1}},
+			[]start{{"b", "", "here"}, {"a", "there", "there"}, {"a", "there", "there"}, {"b", "", "here"}},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reg := registry.New(memkv.New())
+			lease, err := reg.NewLease(t.Context(), time.Minute)
+			testkit.Check(t, err)
+			defer lease.Release()
+			for _, record := range c.known {
+				testkit.Check(t, reg.PutStore(t.Context(), lease, record))
+			}
+			for i, start := range c.starts {
+				before, err := reg.Store(t.Context(), start.name)
+				testkit.Check(t, err)
+				s := &store{Config: Config{Name: start.name, Domain: start.flag, Addr: "here:1", Registry: reg, FS: disk.NewMemory().Mount()}}
+				s.self = registry.Store{Name: s.Name, Addr: s.Addr, Run: before.Run + 1}
+				got := refused
+				if err := s.settleDomain(t.Context(), before); !errs.Is(err, errs.Precondition) {
+					testkit.Check(t, errors.Join(err, reg.PutStore(t.Context(), lease, s.self), s.checkHost(t.Context())))
+					got = s.self.Domain
+				}
+				if got != start.want {
+					t.Fatalf("start %d, %+v, got domain %q", i, start, got)
+				}
+			}
 		})
 	}
 }
