@@ -273,7 +273,7 @@ func (n *Node) RememberVia(ctx context.Context, via *Node, stamp timeline.Positi
 		if via == nil {
 			reply, err = storerpc.Remember.Call(ctx, n.client.pool, n.Addr, &request)
 		} else {
-			reply, err = storerpc.PassOn.Call(ctx, n.client.pool, via.Addr, &storerpc.PassOnRequest{To: via.To, Addr: n.Addr, Remember: request})
+			reply, err = storerpc.PassOn.Call(ctx, n.client.pool, via.Addr, &storerpc.PassOnRequest{To: via.To, Name: n.Name, Addr: n.Addr, Remember: request})
 		}
 		if err != nil || reply.Ask.Timeline == 0 {
 			return err

@@ -8,7 +8,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -349,28 +348,6 @@ func (s *store) server() *rpc.Server {
 	return server
 }
 
-func (s *store) reach(ctx context.Context, request *storerpc.ReachRequest) (*storerpc.ReachReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	var err error
-	if request.Probe {
-		_, err = storerpc.Probe.Call(ctx, s.Pool, request.Other.Addr, &request.Other.To)
-	} else {
-		_, err = storerpc.Usage.Call(ctx, s.Pool, request.Other.Addr, &request.Other.To)
-	}
-	return &storerpc.ReachReply{Answered: err == nil}, nil
-}
-
-// isNode asks etcd each time. Tunnels are too rare for every storage node to follow all the others.
-func (s *store) isNode(ctx context.Context, addr string) bool {
-	servers, _ := s.Registry.Servers(ctx)
-	if slices.ContainsFunc(servers, func(server registry.Server) bool { return server.Addr == addr }) {
-		return true
-	}
-	stores, _ := s.Registry.Stores(ctx)
-	return slices.ContainsFunc(stores, func(other registry.Store) bool { return other.Addr == addr })
-}
-
 func (s *store) vouch(_ context.Context, request *storerpc.ConfirmTimelineRequest) (*storerpc.ConfirmTimelineReply, error) {
 	return &storerpc.ConfirmTimelineReply{Seen: s.Registry.LastStamp()}, cmp.Or(s.errBehind(), s.Registry.Vouch(request.Timeline))
 }
@@ -381,12 +358,6 @@ func (s *store) remember(ctx context.Context, request *storerpc.RememberRequest)
 	}
 	ask, err := s.Registry.RememberOrAsk(ctx, request.Stamp, request.Checked)
 	return &storerpc.RememberReply{Ask: ask}, err
-}
-
-func (s *store) passOn(ctx context.Context, request *storerpc.PassOnRequest) (*storerpc.RememberReply, error) {
-	ctx, cancel := context.WithTimeout(rpc.Rare(ctx), leaseTTL)
-	defer cancel()
-	return storerpc.Remember.Call(ctx, s.Pool, request.Addr, &request.Remember)
 }
 
 func (s *store) awaitSaved(ctx context.Context, request *storerpc.AwaitSavedRequest) (*rpc.None, error) {

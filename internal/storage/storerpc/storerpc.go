@@ -266,6 +266,7 @@ type RememberRequest struct {
 // PassOnRequest is a request for the node at an address.
 type PassOnRequest struct {
 	To
+	Name     string
 	Addr     string
 	Remember RememberRequest
 }
