@@ -915,3 +915,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2519](2519-b519-a-test-accepted-a-short-answer.md) B519: the tablet's test against its model accepted a short answer
 - [2521](2521-b521-a-default-domain-ignored-a-given-one.md) B521: a default domain ignored a given one
 - [2522](2522-b522-a-storage-node-called-any-address.md) B522: a storage node called any address
+- [2523](2523-b523-drains-and-cancels-multiplied-volumes.md) B523: drains and cancels multiplied volumes

@@ -66,6 +66,7 @@ func planMoves(places []place, volumes []load) []move {
 		m.replaceGone(&m.volumes[i])
 	}
 	m.evenOut()
+	m.shareOut()
 	return m.moves
 }
 
@@ -157,11 +158,55 @@ func (m *mover) handOver(from, to *place) {
 			continue
 		}
 		allAnswer := !slices.ContainsFunc(v.Stores[:], func(name string) bool { return m.byName[name].size == 0 })
-		if allAnswer && float64(from.bytes-v.bytes)/float64(from.size) >= float64(to.bytes+v.bytes)/float64(to.size) {
+		if allAnswer && staysFuller(from, to, v) {
 			best = v
 		}
 	}
 	if best != nil {
 		m.swap(best, slices.Index(best.Stores[:], from.name), to)
 	}
+}
+
+// shareOut gives a volume to each node that has too few, once no more are added. It takes the smallest
+// that another can spare, and none that evenOut could move back.
+func (m *mover) shareOut() {
+	open, records := map[string]bool{}, make([]registry.Volume, len(m.volumes))
+	for _, p := range m.places {
+		if p.open {
+			open[p.name] = true
+		}
+	}
+	for i, v := range m.volumes {
+		records[i] = v.Volume
+	}
+	if roomForVolumes(open, records) > 0 {
+		return
+	}
+	for _, to := range m.places {
+		if !to.open || to.busy || to.volumes >= volumesPerStore {
+			continue
+		}
+		var best *load
+		var bestAt int
+		for i := range m.volumes {
+			v := &m.volumes[i]
+			if v.Former != "" || slices.ContainsFunc(v.Stores[:], func(name string) bool { return !open[name] }) {
+				continue
+			}
+			for at, name := range v.Stores {
+				from := m.byName[name]
+				spare := !from.busy && from.volumes > volumesPerStore && (v.bytes == 0 || staysFuller(from, to, v))
+				if spare && m.fits(v, at, to) && (best == nil || v.bytes < best.bytes) {
+					best, bestAt = v, at
+				}
+			}
+		}
+		if best != nil {
+			m.swap(best, bestAt, to)
+		}
+	}
+}
+
+func staysFuller(from, to *place, v *load) bool {
+	return float64(from.bytes-v.bytes)/float64(from.size) >= float64(to.bytes+v.bytes)/float64(to.size)
 }

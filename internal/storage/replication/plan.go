@@ -15,13 +15,25 @@ const volumesPerStore = 8
 // member is a storage node that can take new volumes.
 type member struct{ name, domain string }
 
-// planVolumes returns the volumes to add so that every member is in volumesPerStore
-// of them. A volume's nodes are in different domains. Two volumes have the same nodes
+// roomForVolumes returns how many more some nodes may get. No volume is ever removed, so without
+// a bound each node that is emptied and comes back would add to them for good.
+func roomForVolumes(nodes map[string]bool, existing []registry.Volume) int {
+	room := volumesPerStore * len(nodes)
+	for _, v := range existing {
+		if !slices.ContainsFunc(v.Stores[:], func(name string) bool { return !nodes[name] }) {
+			room--
+		}
+	}
+	return room
+}
+
+// planVolumes returns the volumes to add so that every member is in volumesPerStore of them, as far as there is roomForVolumes.
+// A volume's nodes are in different domains. Two volumes have the same nodes
 // only if there are too few: that still leaves parts to move to nodes that join later.
 func planVolumes(members []member, existing []registry.Volume) (added []registry.Volume) {
-	domains := map[string]bool{}
+	names, domains := map[string]bool{}, map[string]bool{}
 	for _, m := range members {
-		domains[m.domain] = true
+		names[m.name], domains[m.domain] = true, true
 	}
 	if len(domains) < registry.Copies {
 		return nil
@@ -32,10 +44,11 @@ func planVolumes(members []member, existing []registry.Volume) (added []registry
 		p.note(v.Stores)
 		lastID = max(lastID, v.ID)
 	}
+	room := roomForVolumes(names, existing)
 	// One volume each per round, so that the first members do not get all the best partners.
 	for round := 1; round <= volumesPerStore; round++ {
 		for _, m := range members {
-			if p.load[m.name] >= round {
+			if p.load[m.name] >= round || len(added) >= room {
 				continue
 			}
 			stores := p.partnersFor(m)

@@ -71,3 +71,48 @@ func TestBugSecondLostMemberIsNeverReplaced(t *testing.T) {
 		t.Errorf("%d volumes are left with one copy for good, though s1, s4 and s10 could each take the place of s7", single)
 	}
 }
+
+// B523. Each drain empties a node, and is then cancelled. A node that is declared lost and returns is the same to the plans.
+func TestBugDrainsAndCancelsMultiplyVolumes(t *testing.T) {
+	for _, bytes := range []int64{0, 1 << 20, terabyte / 64} {
+		for _, stores := range []int{4, 9} {
+			f := newFleet(t, stores, 4)
+			for i := range f.volumes {
+				f.volumes[i].bytes = bytes
+			}
+			var members []member
+			for _, p := range f.places {
+				members = append(members, p.member)
+			}
+			for round := range 40 {
+				p := &f.places[round%stores]
+				p.draining, p.open = true, false
+				f.settle()
+				p.draining, p.open = false, true
+				var existing []registry.Volume
+				for _, v := range f.volumes {
+					existing = append(existing, v.Volume)
+				}
+				for _, v := range planVolumes(members, existing) {
+					f.volumes = append(f.volumes, load{v, bytes / 8})
+				}
+				f.settle()
+				its := slices.DeleteFunc(slices.Clone(f.volumes), func(v load) bool { return !slices.Contains(v.Stores[:], p.name) })
+				if len(f.volumes) > stores*volumesPerStore || len(its) < volumesPerStore {
+					t.Fatalf("after %d drains %d nodes have %d volumes, and the last is in %d", round+1, stores, len(f.volumes), len(its))
+				}
+			}
+		}
+	}
+}
+
+// B523. The volumes of nodes that are full or down take no writes, so they must not keep new nodes from getting some.
+func TestNewNodesGetVolumesHoweverManyOthersHave(t *testing.T) {
+	var old []member
+	for i := range 30 {
+		old = append(old, member{fmt.Sprint("s", i), fmt.Sprint("d", i%3)})
+	}
+	if added := planVolumes([]member{{"a", "d0"}, {"b", "d1"}, {"c", "d2"}}, planVolumes(old, nil)); len(added) != volumesPerStore {
+		t.Errorf("three new nodes got %d volumes", len(added))
+	}
+}
