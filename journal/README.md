@@ -916,3 +916,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2521](2521-b521-a-default-domain-ignored-a-given-one.md) B521: a default domain ignored a given one
 - [2522](2522-b522-a-storage-node-called-any-address.md) B522: a storage node called any address
 - [2523](2523-b523-drains-and-cancels-multiplied-volumes.md) B523: drains and cancels multiplied volumes
+- [2524](2524-b524-a-seal-overran-a-capacity-without-need.md) B524: a seal overran a capacity without need
+- [2525](2525-b525-a-recovery-waited-for-the-room-of-a-merge.md) B525: a recovery waited for the room of a merge

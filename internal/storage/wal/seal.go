@@ -175,6 +175,7 @@ type replicaReport struct {
 	holder       registry.Holder // Zero for a node that has joined the volume since.
 	err          error           // Unless nil, the node may not be fenced.
 	unused       bool            // The writer went on without it, which the registry bears witness to.
+	cramped      bool            // It is unused and short of room, so it gets a copy only if no other node will do.
 	witness      bool
 	acknowledged int64 // Zero unless it is a witness.
 	marked       int64 // As in storerpc.FenceReply.
@@ -188,6 +189,14 @@ type replicaReport struct {
 
 // mayHaveMore reports whether the holder's copy, as it was, has no say in the end.
 func (t replicaReport) mayHaveMore() bool { return t.wentBack || t.absent }
+
+// preference is highest for the node whose copy is to be mended first.
+func (t replicaReport) preference() int64 {
+	if t.cramped {
+		return -1
+	}
+	return t.acknowledged
+}
 
 var (
 	errSilent     = errors.New("no answer yet")
@@ -210,12 +219,13 @@ func (s *sealer) seal(ctx context.Context) (ending, error) {
 	copy(holders, s.segment.Holders[:])
 	for i, holder := range holders {
 		heard[i] = replicaReport{node: nodes[i], holder: holder, err: errSilent, unused: holder.Run == 0, witness: holder.Run == 0}
+		heard[i].cramped = heard[i].unused && nodes[i].Condition().MaxWrite > 0
 		go func(t replicaReport) { answers <- s.fence(ctx, t) }(heard[i])
 	}
 	for silent := len(nodes) - 1; silent >= 0; silent-- {
 		t := <-answers
 		heard[slices.Index(nodes, t.node)] = t
-		if silent == 0 || len(answers) > 0 {
+		if silent == 0 || len(answers) > 0 || count(heard, func(t replicaReport) bool { return t.err == nil && !t.cramped }) < registry.Quorum {
 			continue
 		}
 		attempt, cancel := context.WithTimeout(ctx, hastyTimeout)
@@ -343,7 +353,7 @@ func (s *sealer) conclude(ctx context.Context, heard []replicaReport) (ending, e
 	holders := heard[:registry.Copies]
 	limit, allHeard := weigh(holders)
 	fenced := slices.DeleteFunc(slices.Clone(heard), func(t replicaReport) bool { return t.err != nil })
-	slices.SortStableFunc(fenced, func(a, b replicaReport) int { return cmp.Compare(b.acknowledged, a.acknowledged) })
+	slices.SortStableFunc(fenced, func(a, b replicaReport) int { return cmp.Compare(b.preference(), a.preference()) })
 	mayWrite := count(holders, func(t replicaReport) bool { return t.err != nil && !t.unused })
 	if s.atALoss {
 		if len(fenced) < registry.Quorum || slices.ContainsFunc(holders, func(t replicaReport) bool { return t.err != nil && !t.unused && !t.node.Lost() }) {
