@@ -918,3 +918,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2523](2523-b523-drains-and-cancels-multiplied-volumes.md) B523: drains and cancels multiplied volumes
 - [2524](2524-b524-a-seal-overran-a-capacity-without-need.md) B524: a seal overran a capacity without need
 - [2525](2525-b525-a-recovery-waited-for-the-room-of-a-merge.md) B525: a recovery waited for the room of a merge
+- [2526](2526-b526-two-tests-of-logs-gave-way.md) B526: two tests of logs gave way

@@ -113,18 +113,30 @@ func TestALogThatLeftANodeOutRecoversWithoutAPerson(t *testing.T) {
 			st.stores[2].powerOff(nil)
 			all(bootSecond, restart)()
 		},
-		"the others are stopped in order, and one never starts again": func(st *stage, bootSecond func()) {
-			restart := st.stores[0].terminate()
-			st.stores[2].terminate()
-			time.Sleep(3 * time.Second)
-			all(st.blackout(nil), bootSecond, restart)()
-			st.excuse(st.stores[2]) // The second was down, so the masters wait for the third. It is not declared lost, and the log must not wait.
-		},
 		"that node has returned before a power cut that destroys another": func(st *stage, bootSecond func()) {
 			bootSecond()
 			time.Sleep(3 * time.Second)
 			st.stores[2].powerOff(nil)
 			st.blackout(nil)()
+		},
+	})
+}
+
+// The last holder's mark is final, so the log waits for nobody. The masters do: their majority would rest on a node that was down before they stopped.
+func TestALogThatLeftANodeOutRecoversOnceTheMastersHaveTheirVotes(t *testing.T) {
+	excuse := func(st *stage) {
+		if st.servesAll([]string{"a"}, serviceLimit) == nil {
+			st.t.Error("the masters serve on the word of a node that was down")
+		}
+		st.requireNamedWait(st.stores[2:])
+		st.excuse(st.stores[2]) // It is not declared lost.
+	}
+	recoversWithANodeLeftOut(t, excuse, map[string]func(st *stage, bootSecond func()){
+		"the others are stopped in order, and one never starts again": func(st *stage, bootSecond func()) {
+			restart := st.stores[0].terminate()
+			st.stores[2].terminate()
+			time.Sleep(3 * time.Second)
+			all(st.blackout(nil), bootSecond, restart)()
 		},
 	})
 }

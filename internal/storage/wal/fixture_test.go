@@ -6,11 +6,15 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
@@ -44,12 +48,40 @@ func start(t *testing.T, stores int, segmentBytes int64) *fixture {
 }
 
 func newFixture(t *testing.T, stores int, segmentBytes int64, options ...func(*wal.Config)) *fixture {
+	return newFixtureOn(t, rpc.TCP{}, stores, segmentBytes, options...)
+}
+
+// memoryNetwork has no sockets, which would stop the clock of package synctest.
+type memoryNetwork struct{ listeners sync.Map }
+
+type memoryListener struct {
+	*bufconn.Listener
+	addr string
+}
+
+func (l memoryListener) Addr() net.Addr { return &net.UnixAddr{Name: l.addr} }
+
+func (n *memoryNetwork) Listen(addr string) (net.Listener, error) {
+	l := memoryListener{bufconn.Listen(1 << 16), addr}
+	n.listeners.Store(addr, l)
+	return l, nil
+}
+
+func (n *memoryNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	found, _ := n.listeners.Load(addr)
+	if l, ok := found.(memoryListener); ok {
+		return l.DialContext(ctx)
+	}
+	return nil, syscall.ECONNREFUSED
+}
+
+func newFixtureOn(t *testing.T, network rpc.Network, stores int, segmentBytes int64, options ...func(*wal.Config)) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	etcd := memkv.New()
 	writers := &flakyKV{Store: etcd}
 	nodes := &relayKV{Store: etcd, writers: writers}
-	c := storetest.Start(t, registry.New(nodes), rpc.TCP{}, stores)
+	c := storetest.Start(t, registry.New(nodes), network, stores)
 	f := &fixture{T: t, Cluster: c, ctx: ctx, replicationMgr: c.Keep(), etcd: writers}
 	f.log = ids.Log{Writer: c.Join()}
 	f.files = c.Client()

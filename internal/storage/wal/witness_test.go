@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -32,24 +33,14 @@ func (f *fixture) holdUp(keys string) (came <-chan struct{}, release func()) {
 	return arrived, release
 }
 
-// inBothClusters runs a test with three nodes, and beside a fourth. write appends a record and waits for it.
-// With three, one that has waited for 250 ms may rightly have gone without a witness. Only that case can be skipped.
-func inBothClusters(t *testing.T, addFourth func(*fixture), test func(f *fixture, write func() error)) {
+// inBothClusters runs a test with three nodes, and beside a fourth.
+// With three, a record that has waited for 250 ms may rightly go without a witness. So those have a clock that a busy machine does not move.
+func inBothClusters(t *testing.T, addFourth, test func(*fixture)) {
 	t.Run("three nodes", func(t *testing.T) {
-		f := start(t, 3, large)
-		test(f, func() error {
-			began := time.Now()
-			err := f.writer.Wait(f.ctx, f.appendNext())
-			if took := time.Since(began); err == nil && took >= 250*time.Millisecond {
-				f.Skipf("the write took %v, so this machine is too busy to tell", took)
-			}
-			return err
-		})
+		t.Parallel()
+		synctest.Test(t, func(t *testing.T) { test(newFixtureOn(t, new(memoryNetwork), 3, large)) })
 	})
-	t.Run("a fourth node", func(t *testing.T) {
-		f := startBesideFourthNode(t, addFourth)
-		test(f, func() error { return f.writer.Wait(f.ctx, f.appendNext()) })
-	})
+	t.Run("a fourth node", func(t *testing.T) { test(startBesideFourthNode(t, addFourth)) })
 }
 
 func answeringFourth(f *fixture) { f.StartNode("fourth") }
@@ -90,7 +81,7 @@ func TestBugARecordThatMeetsARollHasNoWitness(t *testing.T) {
 	inBothClusters(t, answeringFourth, recordMeetsRoll)
 }
 
-func recordMeetsRoll(f *fixture, write func() error) {
+func recordMeetsRoll(f *fixture) {
 	f.write(10)
 	f.settle()
 	rolling, land := f.holdUp("/heads/")
@@ -99,7 +90,7 @@ func recordMeetsRoll(f *fixture, write func() error) {
 	before := map[string][]byte{}
 	f.Nodes[0].Disk.Damage(func(name string, data []byte) []byte { before[name] = data; return data })
 	f.Nodes[1].Freeze()
-	f.must(write())
+	f.must(f.writer.Wait(f.ctx, f.appendNext()))
 	f.etcd.down.Store(true)
 	land()
 	f.eventually(func() error {
@@ -120,12 +111,12 @@ func TestBugADeadWritersReportCountsAsAWitness(t *testing.T) {
 	inBothClusters(t, silentFourth, deadWriterReports)
 }
 
-func deadWriterReports(f *fixture, write func() error) {
+func deadWriterReports(f *fixture) {
 	f.write(10)
 	f.settle()
 	f.Nodes[1].Freeze()
 	f.declareDead()
-	f.wantKind(write(), errs.Fenced)
+	f.wantKind(f.writer.Wait(f.ctx, f.appendNext()), errs.Fenced)
 }
 
 // besideWitnesses has six nodes. It puts the holders first, then the two that the segment names as witnesses.
