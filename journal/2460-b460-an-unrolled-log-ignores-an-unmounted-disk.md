@@ -10,17 +10,23 @@ An independent test of B330's fix killed the only master and one storage node of
 
 ## Fix
 
-**It is open.** The disks in sight hold the same bytes as after a power cut of a healthy cluster that destroys one disk. So the seal must wait in both cases, or in neither.
+The disks in sight hold the same bytes as after a power cut of a healthy cluster that destroys one disk. So the seal must wait in both cases, or in neither. It now waits for any segment that may have a record without a witness (`Segment.MayLackWitness`).
+That was first tried and undone for its cost, but only the wait can be undone by a person.
 
-Waiting also if the segment has `Masters` set was tried, and ends the loss in the simulation. But a small cluster then needs `tern forget-disk` after every power cut that costs a disk, against P10 and P47,
-and `sim.TestAPowerCutAtEachMessageOfACarriedWriteLosesNothing` fails. The tests on real processes were not run with it. It is the fix that is left to try: each test that destroys a disk at a power cut then needs that command.
+It does not wait if each other holder has kept running or has a final mark. Such segments now get that mark too, so an orderly stop needs nobody.
 
 Waiting only if the third copy is shorter would miss this case, and would wait by chance after any power cut under load.
 
 ## Test
 
-`sim.TestBugALogThatCouldNotRollIgnoresAnUnmountedDisk` is expected to fail.
+`sim.TestBugALogThatCouldNotRollIgnoresAnUnmountedDisk` requires the wait, its explanation, and the row once the disk is back. `sim.TestALostDiskNeedsNoPersonUnlessItMayKnowMore` has the cases that must not wait.
+
+Tests that destroy a disk at a power cut required service with no person. They now have one, who runs `tern forget-disk` only once the status says that a recovery waits for that disk:
+`sim.TestAPowerCutAtEachMessageOfACarriedWriteLosesNothing`, `TestAPowerCutAtEachStepOfAJournalLosesNoWrite`, `TestALateReplayLeavesNoLogInDoubt`, `TestAFewFailedReadsOfAJournalLeaveNoLogInDoubt` and `TestEveryOffsitePointRestores`;
+the rig of the accidents, where `TestStoreOld` and `TestMachineOldAndStoreEmpty` need it; and `tern bench chaos`. The person of B330's tests acts in this case too.
 
 ## Cost
 
-None.
+With three failure domains, of which one has a single storage node, a power cut that costs a disk now needs `tern forget-disk` or `--replaceable-disks` before tablets serve. That falls short of P10 and P47, and is B527.
+
+In such a cluster each holder makes one more sync when a segment ends. No write waits for it.

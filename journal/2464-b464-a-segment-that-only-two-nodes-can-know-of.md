@@ -11,6 +11,7 @@ No disk in sight has heard of the segment.
 ## Fix
 
 **Given up,** for B391's reason: the same bytes are left if there was no roll, and then the cluster must serve.
+B460 was ended by waiting. Here no folder is unconfirmed, so that would mean waiting after every power cut at which one machine of three stays off, which is the fault that three machines are for.
 
 ## Test
 

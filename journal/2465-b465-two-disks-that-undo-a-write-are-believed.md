@@ -11,6 +11,7 @@ Neither disk shows a sign of the loss.
 ## Fix
 
 **Given up,** for B393's reason: they hold the same bytes as if the write had never been sent, and then the cluster must serve.
+To wait, as for B460, would mean that no cluster of three serves after a power cut until all three are back.
 
 ## Test
 

@@ -919,3 +919,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2524](2524-b524-a-seal-overran-a-capacity-without-need.md) B524: a seal overran a capacity without need
 - [2525](2525-b525-a-recovery-waited-for-the-room-of-a-merge.md) B525: a recovery waited for the room of a merge
 - [2526](2526-b526-two-tests-of-logs-gave-way.md) B526: two tests of logs gave way
+- [2527](2527-b527-some-power-cuts-wait-for-a-person.md) B527: some power cuts wait for a person
+- [2528](2528-b528-a-recovery-waits-for-two-unreadable-journals.md) B528: a recovery waits for two unreadable journals
+- [2529](2529-b529-nothing-is-recovered-on-disks-that-others-have-filled.md) B529: nothing is recovered on disks that others have filled

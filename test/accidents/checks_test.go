@@ -236,11 +236,25 @@ func (c *cluster) serves() error {
 				c.must("a read", err)
 			}
 			if err != nil {
+				c.giveUpAwaitedDisks()
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// giveUpAwaitedDisks is a person's part if a recovery waits for a disk that has been destroyed, and may have had a write that no other knows of (B460).
+func (c *cluster) giveUpAwaitedDisks() {
+	if len(c.destroyed) == 0 {
+		return
+	}
+	said, _ := c.run(3*time.Second, nil, "status", "--all")
+	for _, node := range c.destroyed {
+		if strings.Contains(string(said), "recovery waits for ") && strings.Contains(string(said), `"`+node+`" may have had one of only two copies`) {
+			c.t.Logf("giving up the earlier disk of %s: %v", node, c.tern("forget-disk", node))
+		}
+	}
 }
 
 func (c *cluster) mustServe() {

@@ -73,6 +73,8 @@ type cluster struct {
 	acked   map[string][]int // By table, the numbers of its acknowledged rows.
 	backups map[string][]int // By backup, the numbers of the rows that it must have.
 	serial  int              // The last number used for a row or a restored table.
+
+	destroyed []string // The storage nodes that have lost a disk for good.
 }
 
 // newRig returns a cluster that has no nodes yet.
@@ -390,6 +392,9 @@ func (c *cluster) unmountedDir(node string) string { return c.dir(node) + ".unmo
 func (c *cluster) wipe(nodes ...string) {
 	c.t.Helper()
 	for _, node := range nodes {
+		if _, err := os.Stat(c.unmountedDir(node)); err != nil && strings.HasPrefix(node, "store") && !slices.Contains(c.destroyed, node) {
+			c.destroyed = append(c.destroyed, node)
+		}
 		// A running node can create a file while its folder is being deleted.
 		c.must("deleting a folder", c.within(timeout, func() error { return os.RemoveAll(c.dir(node)) }))
 	}

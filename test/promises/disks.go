@@ -213,14 +213,14 @@ func confirmDisks() {
 }
 
 // giveUpAwaitedDisks is the operator's step if a recovery waits for a disk that was destroyed.
-// Only one that had one of only two copies of a log may be waited for.
+// Only one that may have had one of only two copies of a record may be waited for.
 func giveUpAwaitedDisks(needs []string) {
 	if !slices.ContainsFunc(needs, func(need string) bool { return strings.HasPrefix(need, "recovery waits for ") }) {
 		return
 	}
 	said, _ := output("status", "--all", "--timeout", "3s")
 	for _, n := range members("store") {
-		if n.newDisk && strings.Contains(said, `"`+n.id+`" had one of only two copies`) && command("forget-disk", n.name) == nil {
+		if n.newDisk && strings.Contains(said, `"`+n.id+`" may have had one of only two copies`) && command("forget-disk", n.name) == nil {
 			n.newDisk = false
 			count("recoveries that waited for a lost disk to be given up")
 		}

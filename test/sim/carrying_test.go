@@ -97,6 +97,7 @@ func TestAPowerCutAtEachMessageOfACarriedWriteLosesNothing(t *testing.T) {
 				all(stop, hasten)()
 				st.stores[1].SwapDisk(disk.NewMemory())
 				cut.end()
+				defer st.inBackground(st.giveUpDisksOf(st.stores[1]))()
 				st.must(st.servesAll(told.rows, serviceLimit))
 			})
 		})

@@ -173,6 +173,7 @@ func replayBesideAnEmptyDisk(t *testing.T, fails func(reads int64, since time.Du
 			return s.What == "pread" && slices.Contains(bad, s.On) && fails(reads.Add(1), time.Since(began))
 		})
 		restore()
+		defer st.inBackground(st.giveUpDisksOf(st.stores[0]))()
 		st.must(st.servesAll(told.rows, 2*serviceLimit))
 		if reads.Load() == 0 {
 			st.t.Error("no journal was read")

@@ -48,6 +48,7 @@ func TestAPowerCutAtEachStepOfAJournalLosesNoWrite(t *testing.T) {
 					stop()
 					st.stores[1].SwapDisk(disk.NewMemory())
 					cut.end()
+					defer st.inBackground(st.giveUpDisksOf(st.stores[1]))()
 					st.must(st.servesAll(told.rows, serviceLimit))
 				})
 			})

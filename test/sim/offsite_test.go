@@ -85,7 +85,9 @@ func runOffsiteSchedule(t *testing.T, seed uint64, happened *tally) {
 			func(ctx context.Context) { s.recorded.keepChanging(ctx, s.trial, a) },
 			func(ctx context.Context) { s.keepRearranging(ctx, b, happened) })
 		s.strikeAtCopy(r, happened).Wait()
+		leave := s.inBackground(s.giveUpDisksOf(unluckyStore(s.trial, nil)))
 		s.syncCopy() // Points come again by themselves.
+		leave()
 		last := s.strikeAtCopy(r, happened)
 		s.diary.add("THE SITE IS LOST")
 		s.destroy()

@@ -28,13 +28,46 @@ func TestBugALogThatCouldNotRollIgnoresAnUnmountedDisk(t *testing.T) {
 		undo, boot := diskSnapshot(st.stores[0], false), st.stores[2].powerOff(nil)
 		mend := st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd || s.What == "store.witness" })
 		st.put("a", "acknowledged")
-		restore := st.blackout(nil)
+		restore, own := st.blackout(nil), st.stores[1].Disk()
 		st.stores[1].SwapDisk(disk.NewMemory())
 		all(undo, mend, boot, restore)()
-		if got, served := st.servedToANewClient("a"); served && got != "acknowledged" {
-			testkit.KnownBug(t, 460)("the row is served as %q", got)
-		}
+		reader, err := st.connect(st.within(serviceLimit))
+		st.must(err)
+		st.admin = reader // The earlier one might notice the loss.
+		st.requireWaitFor("a", st.stores[1])
+		restartOnDisk(st.stores[1], own)
+		st.expect("a", "acknowledged")
 	})
+}
+
+// B460. That wait is only for a disk that may return, with a record that no other knows of.
+func TestALostDiskNeedsNoPersonUnlessItMayKnowMore(t *testing.T) {
+	fourNodes, replaceable := calm(), calm()
+	fourNodes.Stores, replaceable.replaceable = 4, true
+	for name, c := range map[string]struct {
+		setting setting
+		orderly bool
+	}{
+		"every record has a witness": {setting: fourNodes},
+		"the disks are replaceable":  {setting: replaceable},
+		"the others were stopped":    {setting: calm(), orderly: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, c.setting, func(st *stage) {
+				time.Sleep(5 * time.Second)
+				st.put("a", "acknowledged")
+				holders, restart := st.holdersOfOwner(), func() {}
+				if c.orderly {
+					restart = toEach(holders[1:], (*node).terminate)
+					time.Sleep(3 * time.Second)
+				}
+				restore := st.blackout(nil)
+				holders[0].SwapDisk(disk.NewMemory())
+				all(restore, restart)()
+				st.expect("a", "acknowledged")
+			})
+		})
+	}
 }
 
 // B464. Of three nodes one freezes, and a log rolls to the other two. At a power cut one of them goes back to before the roll, with etcd, and the other stays away.

@@ -47,14 +47,14 @@ func TestBugALogOfTwoCopiesLosesAWriteThatNoWitnessNoted(t *testing.T) {
 }
 
 // giveUpDisksOf plays a person who knows that a node's earlier disks are gone. That person runs tern forget-disk only if the
-// status says that a recovery waits for the node, and one of those disks had one of only two copies of a log.
+// status says that a recovery waits for the node, and one of those disks may have had one of only two copies of a record.
 func (tr *trial) giveUpDisksOf(n *node) func(context.Context) {
 	hadOneOfTwo := func(ctx context.Context) bool {
 		records := registry.New(tr.Store())
 		now, _ := records.Store(ctx, n.Name)
 		segments, _ := records.AllSegments(ctx)
 		return now.Unconfirmed() && slices.ContainsFunc(segments, func(seg registry.Segment) bool {
-			return !seg.Closed && seg.LeavesOut() &&
+			return !seg.Closed && seg.MayLackWitness() &&
 				slices.ContainsFunc(seg.Holders[:], func(h registry.Holder) bool { return h.Name == n.Name && h.Run != 0 && h.Disk != now.Disk })
 		})
 	}

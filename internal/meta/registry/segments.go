@@ -33,7 +33,7 @@ type Segment struct {
 	Witnesses [Copies]string `json:",omitzero"`
 	// OnlyNamed says that it asks no others. Earlier versions did, and nobody knows of a segment that was adopted.
 	OnlyNamed bool `json:",omitzero"`
-	// Masters says that it may ask the masters too.
+	// Masters says that those are too few, so it may ask the masters too, or go without.
 	Masters bool `json:",omitzero"`
 
 	// Closed says that the fields below are set, and will never change.
@@ -50,6 +50,9 @@ type Segment struct {
 func (s Segment) LeavesOut() bool {
 	return slices.ContainsFunc(s.Holders[:], func(h Holder) bool { return h.Run == 0 })
 }
+
+// MayLackWitness reports whether the writer may acknowledge a record of which only two disks know.
+func (s Segment) MayLackWitness() bool { return s.LeavesOut() || s.Masters || !s.OnlyNamed }
 
 func writerPrefix(id ids.Incarnation) string {
 	return keyspace.Numbered(keyspace.SegmentsPrefix, id) + "/"

@@ -85,7 +85,7 @@ func (s *store) append(ctx context.Context, r *storerpc.WriteRequest, peer *rpc.
 	s.mu.Lock()
 	acknowledged := seg.acknowledged
 	s.mu.Unlock()
-	if r.LeavesOut && a.saved.Load() >= acknowledged {
+	if r.FinalMark && a.saved.Load() >= acknowledged {
 		a.mark.finish()
 	}
 	return err

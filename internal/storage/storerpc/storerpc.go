@@ -101,8 +101,8 @@ type WriteRequest struct {
 	Name     storefmt.Name
 	Run      registry.Run // For a segment: any other run of the node refuses.
 	Priority Priority     // For a sorted file.
-	// LeavesOut says that the segment has only two copies. The node then makes its high-water mark final when the stream ends.
-	LeavesOut bool `cbor:",omitempty"`
+	// FinalMark has the node make its high-water mark final when the stream ends, since only two disks may know of a record.
+	FinalMark bool `cbor:"LeavesOut,omitempty"`
 	// Quiet lets the node make a segment's small appends durable in its journal. The cluster must have registry.Journals.
 	// Each message then begins with Alone, OnTheBeat or SkipTo.
 	Quiet bool `cbor:",omitempty"`

@@ -86,14 +86,17 @@ func (s *sealer) handIn(ctx context.Context, reply *storerpc.FenceReply) (err er
 	return err
 }
 
-// awaitOwnDisk fails while one of only two copies of a segment is on a disk that may merely not be mounted. That disk alone
+// awaitOwnDisk fails while a disk that may merely not be mounted could have one of only two copies of a record that had no witness. That disk alone
 // could show that the other has undone its last syncs. A person, or --replaceable-disks, says that it is gone.
 func (s *sealer) awaitOwnDisk(holders []replicaReport) error {
-	i := slices.IndexFunc(holders, func(t replicaReport) bool { return t.wentBack && t.node.Unconfirmed() && !t.node.Replaceable })
-	if i < 0 || !s.segment.LeavesOut() || slices.ContainsFunc(holders, func(t replicaReport) bool { return t.final }) {
+	i := slices.IndexFunc(holders, func(t replicaReport) bool {
+		return t.wentBack && !t.final && t.node.Unconfirmed() && !t.node.Replaceable
+	})
+	mayHaveUndone := func(t replicaReport) bool { return !t.wentBack && !t.witness && !t.final }
+	if i < 0 || !s.segment.MayLackWitness() || !slices.ContainsFunc(holders, mayHaveUndone) {
 		return nil
 	}
 	name := holders[i].node.Name
-	return awaited{name, errs.New(errs.Unreachable, "storage node %q had one of only two copies, and has lost its folder: "+
+	return awaited{name, errs.New(errs.Unreachable, "storage node %q may have had one of only two copies of its last records, and has lost its folder: "+
 		"start it on its own disk, or if that is gone for good, run tern forget-disk %s", name, name)}
 }

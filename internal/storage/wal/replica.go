@@ -157,7 +157,7 @@ func (r *replica) lose(reason error) {
 func (r *replica) start() {
 	w := r.writer
 	request := &storerpc.WriteRequest{To: r.node.To, Name: storefmt.Segment(r.link.record.File, w.config.Log.Group), Run: r.node.Run}
-	request.LeavesOut, request.Quiet = r.link.record.LeavesOut(), r.quiet
+	request.FinalMark, request.Quiet = r.link.record.MayLackWitness(), r.quiet
 	serve := func(stream rpc.Stream[storerpc.WriteRequest], loop func(*rpc.Call) error) {
 		call, err := stream.Open(r.ctx, w.config.Files.Pool(), r.node.Addr, request)
 		if err == nil {

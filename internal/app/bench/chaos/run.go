@@ -100,7 +100,9 @@ func (t *trial) exercise(ctx context.Context) (err error) {
 		return err
 	}
 	defer t.clients.Close()
-	if err := t.storm(ctx); err != nil {
+	schedule := &faults.Schedule{Seed: t.seed, Kinds: t.kinds, Nodes: t.nodes, Admin: t.clients.Admin(), Place: t.clients.SomePlace, Tell: t.tell}
+	defer schedule.Attend(ctx)()
+	if err := t.storm(ctx, schedule); err != nil {
 		return err
 	}
 	t.require(ctx, verdict.Unreadable, t.clients.ReadBack(ctx, false, serviceLimit))
@@ -119,7 +121,7 @@ func (t *trial) exercise(ctx context.Context) (err error) {
 }
 
 // storm sends traffic through the faults, and on until the cluster is back.
-func (t *trial) storm(ctx context.Context) (err error) {
+func (t *trial) storm(ctx context.Context, schedule *faults.Schedule) (err error) {
 	sending, stopSending := context.WithCancel(ctx)
 	sent := make(chan struct{})
 	go func() {
@@ -135,7 +137,6 @@ func (t *trial) storm(ctx context.Context) (err error) {
 	t.tell("the faults begin")
 	striking, stopStriking := context.WithTimeout(ctx, time.Duration(t.seconds*float64(time.Second)))
 	defer stopStriking()
-	schedule := faults.Schedule{Seed: t.seed, Kinds: t.kinds, Nodes: t.nodes, Admin: t.clients.Admin(), Place: t.clients.SomePlace, Tell: t.tell}
 	if t.report.Faults, err = schedule.Run(striking); err != nil {
 		return err
 	}

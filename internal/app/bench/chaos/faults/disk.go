@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -75,6 +76,39 @@ func (s *Schedule) confirmFolder(ctx context.Context, node local.Node) {
 	}
 }
 
+// Attend does a person's part until stop is called: it gives up a folder that a fault has destroyed, if the status says that a recovery waits for it.
+func (s *Schedule) Attend(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var attending sync.WaitGroup
+	attending.Go(func() {
+		for sleep(ctx, 10*pollEvery) {
+			s.giveUpAwaitedFolders(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		attending.Wait()
+	}
+}
+
+func (s *Schedule) giveUpAwaitedFolders(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, Lease)
+	defer cancel()
+	status, err := s.Admin.Status(ctx)
+	if err != nil {
+		return
+	}
+	for _, need := range status.Needs {
+		what, _, _ := strings.Cut(need, ": ")
+		_, awaited, _ := strings.Cut(what, "recovery waits for ")
+		for name := range strings.SplitSeq(awaited, ", ") {
+			if _, destroyed := s.replaced.Load(name); destroyed && s.Admin.ForgetDisk(ctx, name) == nil {
+				s.Tell("give up the earlier folder of " + name)
+			}
+		}
+	}
+}
+
 // whileDown kills a node, harms its folder, and starts it again.
 func (s *Schedule) whileDown(ctx context.Context, kind Kind, node local.Node, harm func() error) error {
 	if node.Role == local.Master {
@@ -87,6 +121,9 @@ func (s *Schedule) whileDown(ctx context.Context, kind Kind, node local.Node, ha
 	s.count(kind, node.Name)
 	s.Nodes.hold(syscall.SIGKILL, node)
 	err := harm()
+	if kind != Rot && node.Role == local.Store {
+		s.replaced.Store(node.Name, nil)
+	}
 	s.restart(node)
 	for deadline := time.Now().Add(rejoinWait); node.Role == local.Master && time.Now().Before(deadline); {
 		if s.Nodes.healthy(ctx, node) || !sleep(ctx, pollEvery) {

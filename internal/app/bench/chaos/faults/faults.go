@@ -63,6 +63,8 @@ type Schedule struct {
 	// one that damages a master's disk: catching up is promised only while the others run.
 	masters sync.RWMutex
 
+	replaced sync.Map // Its keys are the names of the storage nodes whose folders have been destroyed.
+
 	mu   sync.Mutex
 	done map[string]int
 }
