@@ -10,7 +10,7 @@ Such a tablet is merged before it serves, and that merge waited for the memory w
 
 ## Fix
 
-It does not wait. The tablet serves as it is, and is merged in the background.
+The fix of B458 ends it: a merge holds room only while it writes one cell. A first fix, by which the recovery's merge gave up instead of waiting, was then dropped.
 
 ## Test
 
@@ -18,4 +18,4 @@ It does not wait. The tablet serves as it is, and is merged in the background.
 
 ## Cost
 
-Its reads touch more slices until then.
+None.

@@ -396,7 +396,7 @@ func (m *Manager) Backlog(elapsed time.Duration, throttling bool) (backlog backp
 	return backlog, tablets
 }
 
-// CompactNow adds to a revision a compaction that no limit slows, since readers are waiting. It fails sooner than wait for another.
+// CompactNow adds to a revision a compaction that no limit slows, since readers are waiting.
 func (r *Revision) CompactNow(ctx context.Context, out *Output) error {
 	view := r.Data.View(tablet.Latest)
 	defer view.Close()
@@ -405,7 +405,7 @@ func (r *Revision) CompactNow(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	done, err := view.Compact(tablet.WithoutWaitingForRoom(ctx), plan.Job, file)
+	done, err := view.Compact(ctx, plan.Job, file)
 	r.takeMerged([]pendingCompaction{r.pending(done)})
 	return err
 }
