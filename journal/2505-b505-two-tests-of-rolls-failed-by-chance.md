@@ -26,3 +26,8 @@ With a planted bug, by which a roll asks only once, the first test fails 20 time
 ## Cost
 
 None.
+
+## A third test
+
+`sim.TestBugAWholeDiskUndoesSyncsWhileEtcdIsDownBesideAFourthNode` failed once in a run of many, with a file of notes left on the fourth node. A write of the recovery had needed a note 10 s before the check, and a note is kept for 30 s.
+The check now comes no sooner than 33 s after the last request for a note. In a run without such a write, that is when it came before.

@@ -922,3 +922,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2527](2527-b527-some-power-cuts-wait-for-a-person.md) B527: some power cuts wait for a person
 - [2528](2528-b528-a-recovery-waits-for-two-unreadable-journals.md) B528: a recovery waits for two unreadable journals
 - [2529](2529-b529-nothing-is-recovered-on-disks-that-others-have-filled.md) B529: nothing is recovered on disks that others have filled
+- [2530](2530-b530-what-slow-starts-of-storage-nodes-explain.md) B530: what slow starts of storage nodes explain

@@ -171,6 +171,13 @@ func TestBugAWholeDiskUndoesSyncsWhileEtcdIsDownBesideAFourthNode(t *testing.T) 
 			onStage(t, s, func(st *stage) {
 				st.stores = st.holdersOfOwner()
 				mend := func() {}
+				var lastAsked atomic.Pointer[time.Time]
+				defer st.Intercept(func(s world.Step) world.Fate {
+					if step(nil, "store.witness", st.stores[3].Host)(s) {
+						lastAsked.Store(new(time.Now()))
+					}
+					return world.Proceed
+				})()
 				st.undoLastSyncsUntil(func() {
 					began := time.Now()
 					mend = st.Intercept(func(s world.Step) world.Fate {
@@ -185,6 +192,9 @@ func TestBugAWholeDiskUndoesSyncsWhileEtcdIsDownBesideAFourthNode(t *testing.T) 
 						t.Errorf("the write took %v", time.Since(began))
 					}
 				}, func() { mend() })
+				for time.Since(*lastAsked.Load()) < 33*time.Second { // A later write may have needed a note too, which is kept for 30 s.
+					time.Sleep(time.Second)
+				}
 				for _, name := range namesOn(st.stores[3]) {
 					if strings.HasPrefix(name, "witness.") {
 						t.Errorf("%s is left on the fourth node", name)
