@@ -923,3 +923,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2528](2528-b528-a-recovery-waits-for-two-unreadable-journals.md) B528: a recovery waits for two unreadable journals
 - [2529](2529-b529-nothing-is-recovered-on-disks-that-others-have-filled.md) B529: nothing is recovered on disks that others have filled
 - [2530](2530-b530-what-slow-starts-of-storage-nodes-explain.md) B530: what slow starts of storage nodes explain
+- [2503](2503-b503-short-deadlines-turned-writers-to-the-owners.md) B503: short deadlines turned a large cluster's writers to the owners
+- [2504](2504-b504-one-slow-owner-paused-a-wide-write.md) B504: one slow owner held a wide write for half a minute
+- [2541](2541-b541-a-wait-for-an-owner-that-relays-miss.md) B541: a wide write waits 10 s for an owner that only the relays miss
+- [2193](2193-b193-a-silent-relay-and-deputy.md) B193: a silent relay with a silent deputy stalled wide writes

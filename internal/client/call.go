@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -116,6 +117,7 @@ func (c *call) abandon(p *part, reason error) {
 type request struct {
 	message wire.WriteRequest
 	shares  wire.Shares
+	owners  []*locate.Server // Of each share.
 	sums    []uint64
 	summer  wire.Summer
 	entries int

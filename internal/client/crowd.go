@@ -1,18 +1,19 @@
 package client
 
 // A large cluster may have thousands of writers, and a slow moment of one machine befalls them all. If each then called each of its
-// servers, those connections would keep the machine slow for good. So their very wide writes keep to the relays for much longer.
+// servers, those connections would keep the machine slow for good. So very wide writes there keep to the relays, whatever their
+// deadlines. A share that goes direct all the same makes a detour, and a client may make only so many.
 
 import (
-	"context"
-	"math/rand/v2"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/terntables/tern/internal/base/backoff"
+	"golang.org/x/time/rate"
+
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client/locate"
-	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (
@@ -20,19 +21,12 @@ const (
 	largeCluster = 7
 	// crowdWait is relayWait there. It outlasts the recovery of a zone.
 	crowdWait = 45 * time.Second
-	// crowdTimeout is relayTimeout there. To give up on a relay that is only busy costs it a new connection, and its owners a question each.
-	crowdTimeout = 2 * time.Second
-	// A write pauses between attempts for a third of its age, up to about longestCrowdPause.
-	longestCrowdPause = 3 * time.Second
-	// scoutsEach is how many parts may go direct between two pauses, and how many more for each whose server has taken or judged it.
-	scoutsEach = 2
 	// crowdMisses is memberMisses there. Readings are at least retryEvery apart.
 	crowdMisses = 10
-	// A relay is asked about unknown shares within askAgainAfter, and then less and less often until askRelayFor has passed.
-	// That is over before their owners forget them.
-	askAgainAfter, askRelayFor = time.Second, 3 * time.Second
-	// askRoundTime is enough for one such question, and then one to the owner.
-	askRoundTime = 5 * time.Second
+	// detourAfter is how long a write tries only the relays. An owner's answer to a detour allows others for as long.
+	detourAfter = crowdMisses * retryEvery
+	// A client may try detourBurst owners at once, and then one in each retryEvery. Each that answers earns its write as many more.
+	detourBurst = 2
 )
 
 // crowded reports whether the cluster is large. It needs r.mu.
@@ -48,130 +42,116 @@ func (r *relays) patience() (time.Duration, int) {
 
 // crowding is the state of a very wide write in a large cluster. It is zero for any other.
 type crowding struct {
-	since  time.Time // When it first used a relay.
-	scouts int       // The parts that may yet go direct before the next pause.
-	earned int       // By those that have.
+	since  time.Time
+	earned int // Detours that it may make besides the client's.
 }
 
-// noteCrowd comes after relays have been chosen for a write's small parts.
-func (w *write) noteCrowd() {
-	if w.crowd.since.IsZero() && !w.insistsUntil.IsZero() && slices.ContainsFunc(w.small, func(p *part) bool { return p.via.crowded }) {
-		w.crowd = crowding{since: time.Now(), scouts: scoutsEach}
-		w.insistsUntil = w.crowd.since.Add(crowdWait)
-	}
-}
+func (c *crowding) joined() bool { return !c.since.IsZero() }
 
-// pause returns the least time before the next attempt. It grows, so that the writers together come to ask for less than the cluster can do.
-func (c *crowding) pause() time.Duration {
-	if c.since.IsZero() {
+func (c *crowding) age() time.Duration {
+	if !c.joined() {
 		return 0
 	}
-	c.scouts = scoutsEach + c.earned
-	pause := min(time.Since(c.since)/3, longestCrowdPause)
-	return pause/2 + rand.N(pause+1)
+	return time.Since(c.since)
 }
 
-// rest takes the pause before an attempt. Toward the end of a long one it renews the readings and then the groups,
-// or each of those would take an attempt of its own.
-func (w *write) rest() {
-	pause := max(w.redials.pause(), w.crowd.pause())
-	if w.crowd.since.IsZero() || pause < retryEvery {
-		pauseWithin(w.ctx, pause)
+// keepsToRelays reports whether a part is of a very wide write in a large cluster, which has time left.
+func (p *part) keepsToRelays() bool { return p.via.insists && p.via.crowded }
+
+// detours limits the owners that all of a client's writes turn to. The zero value is ready.
+type detours struct {
+	mu     sync.Mutex
+	tokens *rate.Limiter
+	recent map[*locate.Server]detour
+}
+
+// detour is the last to one owner. Until a time, others follow for nothing if it was answered, and not at all otherwise.
+type detour struct {
+	until    time.Time
+	answered bool
+}
+
+func (d *detours) open(owner *locate.Server) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.recent[owner].answered && time.Now().Before(d.recent[owner].until)
+}
+
+// begin reports whether a share may go to its owner. That may cost one of earned, or else a token.
+func (d *detours) begin(owner *locate.Server, earned *int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	if d.tokens == nil {
+		d.tokens, d.recent = rate.NewLimiter(rate.Every(retryEvery), detourBurst), map[*locate.Server]detour{}
+	}
+	switch last := d.recent[owner]; {
+	case now.Before(last.until):
+		return last.answered
+	case *earned > 0:
+		*earned--
+	case d.tokens.AllowN(now, 1):
+		maps.DeleteFunc(d.recent, func(_ *locate.Server, old detour) bool { return now.After(old.until) })
+	default:
+		return false
+	}
+	d.recent[owner] = detour{until: now.Add(longestPause)}
+	return true
+}
+
+// end reports whether the owner has answered for the first time.
+func (d *detours) end(owner *locate.Server, answered bool) (first bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	was := d.recent[owner].answered
+	if answered {
+		d.recent[owner] = detour{time.Now().Add(detourAfter), true}
+	} else if was {
+		delete(d.recent, owner)
+	}
+	return answered && !was
+}
+
+// noteCrowd comes after relays have been chosen for a write's small parts. If they have long failed it, some go direct.
+// Those spend nothing that the write has earned: that owners answer is no reason for all writers to leave relays that are slow.
+func (w *write) noteCrowd() {
+	if !w.crowd.joined() && !w.insistsUntil.IsZero() && slices.ContainsFunc(w.small, func(p *part) bool { return p.via.crowded }) {
+		w.crowd.since = time.Now()
+		w.insistsUntil = w.crowd.since.Add(crowdWait)
+	}
+	if w.crowd.age() < detourAfter {
 		return
 	}
-	pauseWithin(w.ctx, pause-2*learnTimeout)
-	for range 2 {
-		w.table.client.relays.renew()
-		pauseWithin(w.ctx, learnTimeout)
-	}
-}
-
-// renew asks again, in the background, for what is missing or outdated.
-func (r *relays) renew() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now := time.Now()
-	for _, g := range r.groups {
-		if g.relay == nil || g.refused || slices.ContainsFunc(g.members, func(m member) bool { return m.heard == nil }) {
-			r.start(&g.reading, now, retryEvery, func() bool { return r.read(g) })
+	for _, p := range w.small {
+		if w.table.client.relays.detours.begin(p.server, new(int)) {
+			p.via = via{detour: true}
 		}
-	}
-	if r.outdated {
-		r.start(&r.listing, now, retryEvery, r.list)
-	}
-}
-
-// note is told of each part that has come back.
-func (c *crowding) note(p *part) {
-	if err := p.errorOf(0); !c.since.IsZero() && p.via.scout && !errs.Is(err, errs.NotServing) && !errs.Silent(err) {
-		c.earned += scoutsEach
 	}
 }
 
 // holdsBack reports whether a part that has no relay, or that its owner has refused, must wait for the next attempt and try a relay then.
 // A few go direct, and so learn why. The others ask the catalog, since in a recovery their rows have moved, or are not served yet.
 func (w *write) holdsBack(p *part) bool {
-	if w.crowd.since.IsZero() || p.via.relay != nil || p.bytes >= maxShareBytes || slices.ContainsFunc(p.entries, func(e entry) bool { return e.direct }) ||
-		time.Now().After(w.insistsUntil) || !hasTime(w.ctx, time.Second) {
+	if !w.crowd.joined() || p.via.relay != nil || p.bytes >= maxShareBytes || slices.ContainsFunc(p.entries, func(e entry) bool { return e.direct }) {
 		return false
 	}
-	if p.via.scout = w.crowd.scouts > 0; p.via.scout {
-		w.crowd.scouts--
+	if p.via.detour = p.via.detour || w.table.client.relays.detours.begin(p.server, &w.crowd.earned); p.via.detour {
 		return false
 	}
-	for i := range p.entries {
+	if !p.direct { // No relay has heard from it.
+		p.server.Doubt()
+		return true
+	}
+	for i, e := range p.entries {
 		p.entries[i].relayed = 0
+		p.tablets.Doubt(locate.Place{Key: w.cells.Row(e.from)}, p.server)
 	}
-	p.server.Doubt()
 	return true
 }
 
-// keepsToRelays reports whether a part is of a very wide write in a large cluster, which has time left.
-func (p *part) keepsToRelays() bool { return p.via.insists && p.via.crowded }
-
-// relayFor returns a server's relay, or nil, and whether the server is still in some group.
-func (r *relays) relayFor(owner *locate.Server) (_ *locate.Server, listed bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	m := r.byServer[owner]
-	if m == nil {
-		return nil, false
-	}
-	return m.group.relay, true
-}
-
-// inquireThroughRelay is inquire for one write's parts in a call. It asks their owners itself only when no relay can tell.
-func (c *Client) inquireThroughRelay(ctx context.Context, parts []*part) {
-	for began := time.Now(); len(parts) > 0 && time.Since(began) < askRelayFor && hasTime(ctx, askRoundTime); {
-		_ = backoff.Sleep(ctx, rand.N(askAgainAfter+time.Since(began))) // Its end is seen below.
-		c.relays.renew()
-		var relay *locate.Server
-		var lost wire.SharedWrite
-		parts = slices.DeleteFunc(parts, func(p *part) bool {
-			its, listed := c.relays.relayFor(p.server)
-			if !listed || ctx.Err() != nil {
-				go c.inquire(p)
-				return true
-			}
-			relay, lost.Table = its, p.tablets.Table()
-			lost.Shares = append(lost.Shares, wire.Share{ShareValidity: p.via.validity, Entries: len(p.entries)})
-			return false
-		})
-		if relay == nil {
-			continue
-		}
-		outcomes, asked := make(wire.ShareOutcomes, len(parts)), parts
-		c.askDeputy(relay, &lost, outcomes)
-		parts = nil
-		for i, p := range asked {
-			if outcomes[i].Known() {
-				c.conclude(p, outcomes[i])
-			} else {
-				parts = append(parts, p)
-			}
-		}
-	}
-	for _, p := range parts {
-		go c.inquire(p)
+// endDetour is told of each part that has come back.
+func (w *write) endDetour(p *part) {
+	if err := p.errorOf(0); p.via.detour && w.table.client.relays.detours.end(p.server, !errs.Is(err, errs.NotServing) && !errs.Silent(err)) {
+		w.crowd.earned += detourBurst
 	}
 }

@@ -2,7 +2,9 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,6 +20,10 @@ import (
 const (
 	// relayTimeout is how long a relay may be silent before its owners are asked. The rest of a second is for that, and for sending again.
 	relayTimeout = wire.RelayTimeout + 200*time.Millisecond
+	// crowdTimeout is that for parts that keep to the relays. To give up on one that is only busy costs it a new connection, and its owners a question each.
+	crowdTimeout = 2 * time.Second
+	// askRelayFor is how long they then ask a relay about unknown shares. That is over before the owners forget them.
+	askRelayFor = 3 * time.Second
 	// inquiries is how often an owner is asked about a share, while it gives no answer.
 	inquiries = 3
 	// deputyTimeout bounds the question to another relay about the shares of one that has failed.
@@ -46,7 +52,7 @@ type via struct {
 	validity late.ShareValidity
 	insists  bool // It would rather wait for a relay than go direct.
 	crowded  bool // The cluster is large.
-	scout    bool // It goes direct while others are held back.
+	detour   bool // It goes direct by leave of relays.detours.
 	lost     bool // The relay has failed the call.
 	replaced bool // Its deputy has found it silent, and is ready in its place.
 }
@@ -72,7 +78,7 @@ func (w *write) chooseRelays() (relayed int) {
 	}
 	relays.choose(w.ctx, w.small)
 	w.noteCrowd()
-	insists := time.Now().Before(w.insistsUntil) && hasTime(w.ctx, time.Second)
+	insists := time.Now().Before(w.insistsUntil)
 	for _, p := range w.small {
 		p.via.insists = insists
 	}
@@ -90,12 +96,6 @@ func (w *write) chooseRelays() (relayed int) {
 		relayed++
 	}
 	return relayed
-}
-
-// hasTime reports whether ctx will last so long, unless it is cancelled.
-func hasTime(ctx context.Context, d time.Duration) bool {
-	deadline, bounded := ctx.Deadline()
-	return !bounded || time.Until(deadline) > d
 }
 
 // beginRelaying is behalf.of and call.begin for the parts of one write.
@@ -126,43 +126,41 @@ func (w *write) beginRelaying(parts []*part) (*late.Relaying, error) {
 func (c *call) runRelayed() {
 	client, relay := c.queue.client, c.queue.to.server
 	r := requests.Get().(*request)
+	defer requests.Put(r)
 	r.encode(c.parts)
-	r.shares, r.sums = r.shares[:0], r.sums[:0]
+	r.shares, r.owners, r.sums = r.shares[:0], r.owners[:0], r.sums[:0]
 	for _, p := range c.parts {
+		r.owners = append(r.owners, p.server)
 		r.shares = append(r.shares, wire.Share{ShareValidity: p.via.validity, Entries: len(p.entries)})
 		for _, e := range p.entries {
 			r.summer.Add(block.Span{Block: p.write.cells, From: e.from, To: e.to})
 		}
 		r.sums = append(r.sums, r.summer.Sum(r.message.Table, p.via.validity.Name))
 	}
-	owner, timeout := c.parts[0].server, crowdTimeout
-	if slices.ContainsFunc(c.parts, func(p *part) bool { return !p.keepsToRelays() || !hasTime(p.write.ctx, askRoundTime) }) {
-		timeout = relayTimeout
-	}
+	crowded := slices.ContainsFunc(c.parts, (*part).keepsToRelays)
 	c.mu.Unlock()
 
 	client.directory.KeepUp(relay.Addr)
 	request := wire.SharedWrite{Table: r.message.Table, Cells: r.message.Cells, Entries: r.message.Entries, Shares: r.shares, Sums: r.sums}
-	outcomes, byDeputy, err := c.callRelay(&request, timeout)
+	outcomes, byDeputy, err := c.callRelay(&request, crowded)
 	busy := errs.Is(err, errs.Busy) // Such as for the token's limit, which holds at the deputy too.
 	failed := !busy && (err != nil || len(*outcomes) != len(r.shares))
 	if failed {
 		outcomes = new(slices.Repeat(wire.ShareOutcomes{{Refused: err != nil && errs.KindOf(err).Refused()}}, len(r.shares)))
-		if deputy := client.relays.replace(relay, owner); deputy != nil && !(*outcomes)[0].Refused {
+		if deputy := client.relays.replace(relay, r.owners[0]); deputy != nil && !(*outcomes)[0].Refused {
 			client.askDeputy(deputy, &request, *outcomes)
 		}
 	}
-	requests.Put(r)
 	c.queue.ended(c, nil)
 
+	var open []int
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	var unknown map[*write][]*part
 	for i, p := range c.parts {
 		if p == nil {
 			continue
 		}
-		if c.parts[i] = nil; busy {
+		if busy {
+			c.parts[i] = nil
 			p.turnAway(err)
 			continue
 		}
@@ -170,19 +168,53 @@ func (c *call) runRelayed() {
 		if p.via.lost, p.via.replaced = failed || byDeputy, byDeputy; outcome.Logged.Position == 0 {
 			client.relays.blame(p, outcome)
 		}
-		switch {
-		case outcome.Known():
-			client.conclude(p, outcome)
-		case !p.keepsToRelays():
-			go client.inquire(p)
-		case unknown == nil:
-			unknown = map[*write][]*part{p.write: {p}}
-		default:
-			unknown[p.write] = append(unknown[p.write], p)
+		if outcome.Known() || !crowded {
+			c.endShare(i, outcome)
+		} else {
+			open = append(open, i)
 		}
 	}
-	for w, parts := range unknown {
-		go client.inquireThroughRelay(w.ctx, parts)
+	if c.mu.Unlock(); len(open) > 0 {
+		c.inquireThroughRelay(r, open)
+	}
+}
+
+// endShare acts on all that a relay will tell of a share, unless its write has given it up. It needs c.mu.
+func (c *call) endShare(i int, outcome wire.ShareOutcome) {
+	p := c.parts[i]
+	if c.parts[i] = nil; p != nil && outcome.Known() {
+		c.queue.client.conclude(p, outcome)
+	} else if p != nil {
+		go c.queue.client.inquire(p)
+	}
+}
+
+// inquireThroughRelay asks a relay about some of the call's shares, less and less often.
+func (c *call) inquireThroughRelay(r *request, open []int) {
+	client := c.queue.client
+	for began := time.Now(); len(open) > 0; {
+		time.Sleep(rand.N(retryEvery + time.Since(began)))
+		client.relays.renew()
+		var relay *locate.Server
+		lost, listed := wire.SharedWrite{Table: r.message.Table}, make([]bool, len(open))
+		for n, i := range open {
+			var its *locate.Server
+			its, listed[n] = client.relays.relayFor(r.owners[i])
+			relay, lost.Shares = cmp.Or(relay, its), append(lost.Shares, r.shares[i])
+		}
+		outcomes, asked := make(wire.ShareOutcomes, len(open)), open
+		if open = nil; relay != nil {
+			client.askDeputy(relay, &lost, outcomes)
+		}
+		c.mu.Lock()
+		for n, i := range asked {
+			if outcomes[n].Known() || c.parts[i] == nil || !listed[n] || time.Since(began) >= askRelayFor {
+				c.endShare(i, outcomes[n])
+			} else {
+				open = append(open, i)
+			}
+		}
+		c.mu.Unlock()
 	}
 }
 
@@ -250,7 +282,9 @@ func (c *Client) inquire(p *part) {
 // giveUp returns a relayed part as unknown, once it can no longer land.
 func (c *Client) giveUp(p *part, unknown error) {
 	attempt := p.via.relaying.Attempt(c.senderTo(p.server.Addr), &p.via.validity)
-	attempt.Abandon()
+	if attempt.Abandon(); p.keepsToRelays() {
+		c.relays.abandoned(p)
+	}
 	c.outlast(p.write.ctx, p.server.Addr, attempt, unknown)
 	p.finish(nil, unknown)
 }

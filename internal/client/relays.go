@@ -61,8 +61,9 @@ func (c *Client) FollowRelayWidth(ctx context.Context) {
 
 // relays is what a client knows of the cluster's groups. It is all a hint, and is fetched only while the client makes wide writes.
 type relays struct {
-	client *Client
-	width  int
+	client  *Client
+	width   int
+	detours detours
 
 	mu       sync.Mutex // Guards the fields below, and the groups with their members.
 	groups   []*group
@@ -70,6 +71,7 @@ type relays struct {
 	listing  backgroundQuery
 	outdated bool    // The groups seem to have changed.
 	lacking  absence // Of the groups.
+	worked   bool    // Some relay has given readings, so the client is not too far away for that.
 
 	suspicions map[*locate.Server]*suspicion // By relay.
 }
@@ -89,6 +91,8 @@ type member struct {
 	sender *late.Sender
 	heard  *late.Heard // Nil if the relay gave none.
 	misses int         // The readings in a row that have lacked it.
+	// settlesBy is when the readings should have settled the last share that was given up.
+	settlesBy time.Time
 }
 
 // absence is the time for which writes have wanted something in vain. The zero value means that they have not.
@@ -165,7 +169,7 @@ func (r *relays) assign(parts []*part, now time.Time) (answered []<-chan struct{
 	}
 	wait, misses := r.patience()
 	for _, p := range parts {
-		p.via = via{}
+		p.via = via{crowded: r.crowded() && r.worked}
 		m := r.byServer[p.server]
 		if m == nil {
 			r.outdated, p.via.soon = true, r.byServer == nil && r.lacking.shorter(relayWait, now)
@@ -184,9 +188,11 @@ func (r *relays) assign(parts []*part, now time.Time) (answered []<-chan struct{
 			await(&g.reading)
 			p.via.soon = g.lacking.shorter(wait, now)
 		case m.heard == nil:
-			p.via.soon = m.misses < misses && g.lacking.shorter(wait, now)
+			p.via.soon = m.misses < misses && !r.detours.open(p.server) && g.lacking.shorter(wait, now)
 		case m.sender.Settled():
-			p.via = via{relay: g.relay, heard: m.heard, sender: m.sender.ID(), crowded: r.crowded()}
+			p.via.relay, p.via.heard, p.via.sender = g.relay, m.heard, m.sender.ID()
+		default:
+			g.refused, p.via.soon = true, now.Before(m.settlesBy)
 		}
 	}
 	if r.outdated {
@@ -337,10 +343,12 @@ func (r *relays) install(g *group, addr string, members []wire.Member) bool {
 	for i := range g.members {
 		m := &g.members[i]
 		if m.heard, m.misses = heard[i], m.misses+1; m.heard != nil {
-			m.misses = 0
+			if m.misses = 0; r.crowded() { // Or each writer that has run out of time would call each owner.
+				m.sender.Settle(m.heard)
+			}
 		}
 	}
-	g.relay, g.lacking = r.client.directory.ServerAt(addr), absence{}
+	g.relay, g.lacking, r.worked = r.client.directory.ServerAt(addr), absence{}, true
 	return true
 }
 
@@ -363,6 +371,15 @@ func (r *relays) blame(p *part, outcome wire.ShareOutcome) {
 	}
 }
 
+// abandoned notes that a share which keeps to the relays has been given up.
+func (r *relays) abandoned(p *part) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m := r.byServer[p.server]; m != nil {
+		m.settlesBy = p.via.relaying.Ends.Add(3 * retryEvery)
+	}
+}
+
 // replace notes that a relay has failed a write for a server. It returns another of that group, unless there is none within learnTimeout.
 func (r *relays) replace(failed, owner *locate.Server) *locate.Server {
 	r.mu.Lock()
@@ -382,4 +399,30 @@ func (r *relays) replace(failed, owner *locate.Server) *locate.Server {
 		r.mu.Lock()
 	}
 	return g.relay
+}
+
+// renew asks again, in the background, for what is missing or outdated.
+func (r *relays) renew() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	for _, g := range r.groups {
+		if g.relay == nil || g.refused || slices.ContainsFunc(g.members, func(m member) bool { return m.heard == nil }) {
+			r.start(&g.reading, now, retryEvery, func() bool { return r.read(g) })
+		}
+	}
+	if r.outdated {
+		r.start(&r.listing, now, retryEvery, r.list)
+	}
+}
+
+// relayFor returns a server's relay, or nil, and whether the server is still in some group.
+func (r *relays) relayFor(owner *locate.Server) (_ *locate.Server, listed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := r.byServer[owner]
+	if m == nil {
+		return nil, false
+	}
+	return m.group.relay, true
 }

@@ -6,6 +6,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/client/locate"
@@ -18,6 +19,8 @@ const (
 	suspectAfter = wire.RelayTimeout + 50*time.Millisecond
 	// silentAfter is how long a relay then has to answer its deputy. The rest of a second is for asking the owners, and sending again.
 	silentAfter = 450 * time.Millisecond
+	// nextDeputyAfter is just beyond a deputy's own wait for a silent member.
+	nextDeputyAfter = 130 * time.Millisecond
 )
 
 // suspicion is shared by the calls that a relay is late to answer.
@@ -29,12 +32,16 @@ type suspicion struct {
 }
 
 // callRelay returns the relay's answer, or the deputy's if the relay has been found silent.
-func (c *call) callRelay(request *wire.SharedWrite, timeout time.Duration) (_ *wire.ShareOutcomes, byDeputy bool, _ error) {
+func (c *call) callRelay(request *wire.SharedWrite, crowded bool) (_ *wire.ShareOutcomes, byDeputy bool, _ error) {
+	timeout := relayTimeout
+	if crowded {
+		timeout = crowdTimeout
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var watch *time.Timer
 	var told chan wire.ShareOutcomes
-	if timeout > suspectAfter+silentAfter {
+	if crowded {
 		told = make(chan wire.ShareOutcomes, 1)
 		watch = time.AfterFunc(suspectAfter, func() {
 			outcomes := c.outcomesIfSilent(ctx, request)
@@ -90,7 +97,8 @@ func (r *relays) awaitSilence(ctx context.Context, relay *locate.Server) (confir
 		}
 		s = &suspicion{confirmed: make(chan struct{})}
 		r.suspicions[relay] = s
-		go r.examine(relay, s)
+		g, deputies := r.deputiesOf(relay)
+		go r.examine(relay, s, g, deputies)
 	}
 	s.calls++
 	r.mu.Unlock()
@@ -101,32 +109,31 @@ func (r *relays) awaitSilence(ctx context.Context, relay *locate.Server) (confir
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s.calls--
+	if s.calls--; s.calls == 0 && r.suspicions[relay] == s {
+		delete(r.suspicions, relay)
+	}
 	return confirmed
 }
 
-// examine asks the deputy for its readings every silentAfter, while any call waits. The first question only has it call the relay.
-// A deputy that fails or is slow is not asked again, and the calls then have their whole time.
-func (r *relays) examine(relay *locate.Server, s *suspicion) {
-	g, deputy := r.deputyOf(relay)
-	for first, asking := true, g != nil; ; first = false {
-		next := time.Now().Add(silentAfter)
-		if asking {
-			began := time.Now()
-			ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
-			members, err := wire.RelayReadings.Call(ctx, r.client.pool, deputy, &rpc.None{})
-			cancel()
-			asking = err == nil && time.Since(began) <= promptRead
-			if asking && !first && !reaches(*members, relay.Addr) && r.install(g, deputy, *members) {
-				r.endSuspicion(relay, true)
-				s.deputy, s.members = r.client.directory.ServerAt(deputy), *members
-				close(s.confirmed)
-				return
-			}
-		}
-		if time.Sleep(time.Until(next)); r.endSuspicion(relay, false) {
+// examine asks the first of some deputies for its readings every silentAfter, while any call waits. The first question only has it call the relay.
+// If it is late, the next is asked too. One that fails or is slow is not asked again. If all are, the calls have their whole time.
+func (r *relays) examine(relay *locate.Server, s *suspicion, g *group, deputies []string) {
+	askNext := sync.OnceFunc(func() { go r.examine(relay, s, g, deputies[1:]) })
+	for first := true; len(deputies) > 0 && r.suspects(relay, s, false); first = false {
+		began, late := time.Now(), time.AfterFunc(nextDeputyAfter, askNext)
+		ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
+		members, err := wire.RelayReadings.Call(ctx, r.client.pool, deputies[0], &rpc.None{})
+		cancel()
+		if late.Stop(); err != nil || time.Since(began) > promptRead {
+			askNext()
 			return
 		}
+		if !first && !reaches(*members, relay.Addr) && r.install(g, deputies[0], *members) && r.suspects(relay, s, true) {
+			s.deputy, s.members = r.client.directory.ServerAt(deputies[0]), *members
+			close(s.confirmed)
+			return
+		}
+		time.Sleep(silentAfter - time.Since(began))
 	}
 }
 
@@ -134,25 +141,24 @@ func reaches(members []wire.Member, addr string) bool {
 	return slices.ContainsFunc(members, func(m wire.Member) bool { return m.Addr == addr && m.Reading.BootID != 0 })
 }
 
-// endSuspicion forgets one that is confirmed, or for which no call waits. It reports whether it did.
-func (r *relays) endSuspicion(relay *locate.Server, confirmed bool) bool {
+// suspects reports whether a suspicion still stands. If it is confirmed, it stands no longer.
+func (r *relays) suspects(relay *locate.Server, s *suspicion, confirmed bool) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !confirmed && r.suspicions[relay].calls > 0 {
-		return false
+	stands := r.suspicions[relay] == s
+	if stands && confirmed {
+		delete(r.suspicions, relay)
 	}
-	delete(r.suspicions, relay)
-	return true
+	return stands
 }
 
-// deputyOf returns a relay's group, or nil if it has left, and the next member.
-func (r *relays) deputyOf(relay *locate.Server) (*group, string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+// deputiesOf returns a relay's group and the other candidates, beginning with the next, unless it has left. It needs r.mu.
+func (r *relays) deputiesOf(relay *locate.Server) (*group, []string) {
 	m := r.byServer[relay]
 	if m == nil {
-		return nil, ""
+		return nil, nil
 	}
-	addrs := m.group.addrs
-	return m.group, addrs[(slices.Index(addrs, relay.Addr)+1)%len(addrs)]
+	addrs := m.group.addrs[:min(candidates, len(m.group.addrs))]
+	at := slices.Index(addrs, relay.Addr)
+	return m.group, slices.Concat(addrs[at+1:], addrs[:max(at, 0)])
 }

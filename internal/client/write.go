@@ -142,7 +142,7 @@ type write struct {
 	busy     lastBusy // Unlike retry's, it outlasts progress.
 	wide     bool     // An attempt has had enough small parts for relays. Those that are sent again may then be few.
 	retry    retry
-	redials  redials
+	pace     pace
 	batch    uint64  // As in wire.WriteRequest. Zero until some entries have not fitted in their part.
 	failures []error // Nil until there is one.
 
@@ -174,7 +174,7 @@ var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Ser
 
 func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
-	w.refusal, w.busy, w.retry, w.redials, w.failures = nil, lastBusy{}, retry{}, redials{}, nil
+	w.refusal, w.busy, w.retry, w.pace, w.failures = nil, lastBusy{}, retry{}, pace{}, nil
 	w.options, w.acknowledged, w.wide, w.insistsUntil, w.crowd = WriteOptions{}, nil, false, time.Time{}, crowding{}
 	w.batch = 0
 	if cap(w.pending) <= cell.MaxMutations {
@@ -206,15 +206,6 @@ func (w *write) run() {
 }
 
 var errLeftOver = errs.New(errs.Busy, "not sent, because it could not share a call with the writes before it")
-
-// backOff returns nil when it is time for another attempt, and otherwise the error to give up with.
-func (w *write) backOff() error {
-	if pushedBack(w.refusal) && !w.options.Patient {
-		return w.refusal
-	}
-	w.rest()
-	return w.table.client.wait(w.ctx, &w.retry, w.refusal)
-}
 
 // await returns once some entry is pending or no part is queued, with the number of parts that are.
 func (w *write) await() (queued int) {
@@ -468,11 +459,13 @@ func (w *write) settle(p *part) {
 			}
 			w.pending = append(w.pending, e)
 		}
-		w.pending = append(w.pending, p.overflow...)
+		if w.pending = append(w.pending, p.overflow...); again && w.crowd.joined() {
+			w.pace.shares++
+		}
 		return
 	}
-	w.redials.note(p.err)
-	w.crowd.note(p)
+	w.pace.noteDial(p.err)
+	w.endDetour(p)
 	refused := 0
 	misdirected := false
 	for i := 0; i < len(p.entries) && (p.err != nil || p.failures != nil); i++ {
@@ -500,6 +493,9 @@ func (w *write) settle(p *part) {
 		}
 	}
 	w.pending = append(w.pending, p.overflow...)
+	if refused > 0 && w.crowd.joined() {
+		w.pace.shares++
+	}
 	if refused < len(p.entries) {
 		w.retry = retry{}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -264,6 +265,7 @@ func TestInALargeClusterAWriteThatLeavesASilentRelayUndoesNoLaterOne(t *testing.
 	}
 }
 
+// B193.
 func TestBugASilentRelayAndDeputyStallALargeClustersWrites(t *testing.T) {
 	onLargeStage(t, func(st *largeStage) {
 		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("B"), st.owners[0].Name))
@@ -271,7 +273,71 @@ func TestBugASilentRelayAndDeputyStallALargeClustersWrites(t *testing.T) {
 		defer st.relays[1].Pause()()
 		began := time.Now()
 		if st.must(st.writeAll("f", "second")); time.Since(began) >= time.Second {
-			testkit.KnownBug(t, 193)("the write took %v", time.Since(began))
+			t.Errorf("the write took %v", time.Since(began))
+		}
+	})
+}
+
+// B504.
+func TestInALargeClusterAnOwnerThatIsTooSlowForRelaysCostsSeconds(t *testing.T) {
+	for name, slow := range map[string]func(*largeStage) (stop func()){
+		"always": func(st *largeStage) func() { return st.delayDeliveries(st.owners[0]) },
+		"but for its readings": func(st *largeStage) func() { // So it seems, if its delay varies.
+			var relayed atomic.Bool
+			return st.always(world.Tardy, func(s world.Step) bool {
+				if s.Begins && s.What == string(wire.RelayWrite) {
+					relayed.Store(true)
+				}
+				return s.Begins && step(nil, string(relay.Deliver), st.owners[0].Host)(s) && relayed.Swap(false)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onLargeStage(t, func(st *largeStage) {
+				defer slow(st)()
+				for i := range 3 {
+					began := time.Now()
+					if st.must(st.writeAll("f", fmt.Sprint(i))); time.Since(began) > 13*time.Second {
+						t.Errorf("write %d took %v", i, time.Since(began))
+					}
+					time.Sleep(time.Second)
+				}
+				st.expectAll("2")
+			})
+		})
+	}
+}
+
+// An owner that all four candidates miss may be fenced, and a write to it then rightly unknown. One that only the relay misses may not.
+func TestInALargeClusterAnOwnerThatIsCutOffFromItsRelayGetsItsWrites(t *testing.T) {
+	for _, cutFor := range []time.Duration{5 * time.Second, time.Minute} {
+		t.Run(fmt.Sprint(cutFor), func(t *testing.T) {
+			onLargeStage(t, func(st *largeStage) {
+				st.settleWriter()
+				heal := sync.OnceFunc(st.sever(hostsOf(st.relays[0]), hostsOf(st.owners[0])))
+				defer heal()
+				defer time.AfterFunc(cutFor, heal).Stop()
+				began := time.Now()
+				calls := st.callsOf(func() { st.must(st.writeAll("f", "second")) })
+				if direct := calls[string(wire.Write)]; direct > int(cutFor/time.Minute) || time.Since(began) > 13*time.Second {
+					t.Errorf("the write took %v and %v", time.Since(began), calls)
+				}
+				began = time.Now()
+				if st.must(st.writeAll("f", "third")); time.Since(began) > time.Second {
+					t.Errorf("the next write took %v", time.Since(began))
+				}
+				st.expectAll("third")
+			})
+		})
+	}
+}
+
+func TestBugAWideWriteWaitsForAnOwnerThatOnlyTheRelaysMiss(t *testing.T) {
+	onLargeStage(t, func(st *largeStage) {
+		defer st.delayDeliveries(st.owners[0])()
+		began := time.Now()
+		if st.must(st.writeAll("f", "second")); time.Since(began) > 2*time.Second {
+			testkit.KnownBug(t, 541)("the write took %v", time.Since(began))
 		}
 	})
 }

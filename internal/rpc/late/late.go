@@ -37,6 +37,8 @@ type ClockSample struct {
 	BootID          uint64        `cbor:"1,keyasint"` // Chosen at random when it starts.
 	Elapsed         time.Duration `cbor:"2,keyasint"` // Since then.
 	AssignmentEpoch uint64        `cbor:"3,keyasint"` // How often tablets have come to it.
+	// Seen is set by a relay, which adds the sample's age to Elapsed. It is what the node itself said, whose clock may have stood still since.
+	Seen time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 // Validity says until when an attempt may be applied.

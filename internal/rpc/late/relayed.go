@@ -48,6 +48,15 @@ func (s *Sender) Settled() bool {
 	return len(s.abandoned) == 0
 }
 
+// Settle forgets the abandoned attempts that a relay's reading shows to have run out.
+func (s *Sender) Settle(h *Heard) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h.Seen > 0 {
+		s.passed(h.BootID, h.Seen)
+	}
+}
+
 // ID returns the Sender of its attempts.
 func (s *Sender) ID() uint64 {
 	s.mu.Lock()

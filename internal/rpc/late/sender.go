@@ -88,8 +88,13 @@ func (s *Sender) readAnew(ask func() (*ClockSample, error)) (*Heard, error) {
 	defer s.mu.Unlock()
 	s.sample = h
 	s.trips.note(began)
-	maps.DeleteFunc(s.abandoned, func(n Name, bootID uint64) bool { return bootID == r.BootID && n.Until <= r.Elapsed })
+	s.passed(r.BootID, r.Elapsed)
 	return h, nil
+}
+
+// passed notes that the node has been seen at some Elapsed. It needs s.mu.
+func (s *Sender) passed(bootID uint64, elapsed time.Duration) {
+	maps.DeleteFunc(s.abandoned, func(n Name, its uint64) bool { return its == bootID && n.Until <= elapsed })
 }
 
 // need is a context that remembers the most extra time that attempts of its change have earned.

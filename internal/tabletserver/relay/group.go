@@ -110,6 +110,7 @@ func (r *Relay) readings(ctx context.Context, _ *rpc.None) (*[]wire.Member, erro
 	for i, m := range r.group.members {
 		if members[i].Addr = m.addr; m.heard != nil && now.Sub(m.heard.At()) < readingLife {
 			members[i].Reading = m.heard.By(now)
+			members[i].Reading.Seen = m.heard.Elapsed
 		}
 	}
 	return &members, nil
