@@ -61,12 +61,18 @@ func (s *server) refreshWatermark(ctx context.Context) {
 	}
 }
 
+// publisher is what a server keeps from one advance of the watermark to the next.
+type publisher struct {
+	yielding time.Time // Zero, or since when it has left a long outage to a leader.
+	copier   files.TimeCopier
+	roll     rollCaller
+}
+
 // keepWatermarkMoving fetches the watermark if its watch lags, and advances it by elapsed time while no master does,
-// so that cells go on expiring, up to the last leader's clock.Record.Heard. It does that in etcd, so whoever serves a tablet next brings no cell back.
+// so that cells go on expiring. It does that in etcd, so whoever serves a tablet next brings no cell back.
 func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 	var mine kv.Revision // Of the last publication that this server made or had to fetch.
-	var yielding time.Time
-	var copier files.TimeCopier
+	var p publisher
 	standBy := watermarkStale/3 + rand.N(watermarkStandBy)
 	for ctx.Err() == nil {
 		newest, timeout := s.newestWatermark(), watermarkStale+standBy
@@ -83,7 +89,7 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 			continue
 		}
 		call, cancel := context.WithTimeout(ctx, watermarkStandBy)
-		mine = s.advanceWatermark(call, in, &yielding, &copier)
+		mine = s.advanceWatermark(call, in, &p)
 		cancel()
 		if mine == 0 {
 			_ = backoff.Sleep(ctx, timeout/3)
@@ -92,7 +98,7 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 }
 
 // advanceWatermark returns the revision of a publication that is no longer late, or zero if it has made or found none that is new.
-func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding *time.Time, copier *files.TimeCopier) kv.Revision {
+func (s *server) advanceWatermark(ctx context.Context, in *incarnation, p *publisher) kv.Revision {
 	old, err := s.Registry.Watermark(ctx)
 	known := s.newestWatermark().Revision
 	// Its revision tells the storage nodes whether the records have gone back. So it is left alone if they have.
@@ -108,23 +114,30 @@ func (s *server) advanceWatermark(ctx context.Context, in *incarnation, yielding
 		return old.Revision
 	}
 	if late < clock.MaxSilence/2 {
-		*yielding = time.Time{}
-	} else if yielding.IsZero() {
-		*yielding = time.Now()
+		p.yielding = time.Time{}
+	} else if p.yielding.IsZero() {
+		p.yielding = time.Now()
 	}
 	// It is also left alone if no master has vouched for the records by giving this server a tablet.
-	if in.load().Tablets == 0 || !yielding.IsZero() && time.Since(*yielding) < electionWait {
+	if in.load().Tablets == 0 || !p.yielding.IsZero() && time.Since(p.yielding) < electionWait {
 		return 0
 	}
 
 	next, asked := old.Record, time.Now()
 	next.Run += late.Microseconds() - s.time.Standing().Surplus()
+	called := p.roll.result(s.time.Elapsed())
 	left, _, err := s.Registry.Time(ctx)
 	next.Run += time.Since(asked).Microseconds() // Or a slow member of etcd would make every record late.
 	if err == nil {
-		copier.Copy(s.files, old.Record, next, left)
+		next.AddKnown(old.Record)
+		next.TakeRollCall(called, old.Record)
+		p.copier.Copy(s.files, old.Record, next, left)
+		next.TakeRollCall(p.copier.RollCall(), old.Record)
 	}
 	made, _ := s.Registry.AdvanceWatermark(ctx, old, next)
 	s.learn(registry.Watermark{Record: next, Revision: made})
+	if made != 0 {
+		p.roll.begin(s, in, next.Run)
+	}
 	return made
 }

@@ -92,6 +92,11 @@ func (s *server) live(ctx context.Context, ready func()) error {
 			return fmt.Errorf("reading the tokens: %w", err)
 		}
 	}
+	published, err := s.Registry.Watermark(ctx) // Likewise a roll call.
+	if err != nil {
+		return fmt.Errorf("reading the cluster's time: %w", err)
+	}
+	s.learn(published)
 	running.Go(func() { s.declareStalls(ctx, joined) })
 	closed := newClosedTables(s.Registry)
 	if err := closed.learn(ctx, true); err != nil {

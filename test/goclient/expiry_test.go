@@ -14,24 +14,16 @@ func TestBugNothingExpiresWithoutALeader(t *testing.T) {
 	for _, way := range []string{"the master runs", "the master dies"} {
 		t.Run(way, func(t *testing.T) {
 			ctx, cluster, client := start(t)
-			var backdate time.Duration
-			if way == "the master dies" { // Then only the timestamps expire for which the servers have vouched to it.
-				backdate = time.Hour
-			}
-			must(t, client.CreateTable(ctx, tern.Schema{Name: "aging", Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: 2*time.Second + backdate}}}}))
+			must(t, client.CreateTable(ctx, tern.Schema{Name: "aging", Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: 2 * time.Second}}}}))
 			table := client.Table("aging")
-			at := tern.ServerTime
-			if backdate != 0 {
-				at = tern.At(time.Now().Add(-backdate))
-			}
-			must(t, table.Apply(ctx, []byte("row"), tern.Put("f", nil, at, []byte("v"))))
+			must(t, table.Put(ctx, []byte("row"), "f", nil, []byte("v")))
 			if way == "the master dies" {
 				cluster.Masters[0].Kill()
 			}
 			time.Sleep(8 * time.Second)
 			row, err := table.Get(ctx, []byte("row"))
 			if must(t, err); len(row.Cells) > 0 {
-				t.Fatalf("a cell with an age limit of %v is returned at an age of %v", 2*time.Second+backdate, time.Since(row.Cells[0].Timestamp.Time()).Round(time.Second))
+				t.Fatalf("a cell with an age limit of 2 s is returned at an age of %v", time.Since(row.Cells[0].Timestamp.Time()).Round(time.Second))
 			}
 		})
 	}

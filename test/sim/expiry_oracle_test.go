@@ -265,7 +265,7 @@ func (o *oracle) failOverIn(leaderless time.Duration) {
 	if o.now().running < o.rightFrom.running { // The time follows the clocks only under a leader.
 		o.rightFrom.running = max(o.rightFrom.running, o.now().running+25*time.Second)
 	}
-	restart := o.killMastersFor(leaderless)
+	restart := (&stage{trial: o.trial}).killMasters()
 	o.probeFor(leaderless)
 	restart()
 	o.probeFor(10 * time.Second)
@@ -418,7 +418,7 @@ func TestBugTheOracleMissesAFailoverThatATimestampFallsIn(t *testing.T) {
 			simulate(t, calm(), func(tr *trial) {
 				o := newOracle(tr, rand.New(rand.NewPCG(1, 2)), new(tally))
 				before(o)
-				restart := o.killMastersFor(15 * time.Second)
+				restart := (&stage{trial: o.trial}).killMasters()
 				o.probeFor(15 * time.Second)
 				restart()
 				o.probeFor(15 * time.Second)

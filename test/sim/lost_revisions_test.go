@@ -148,11 +148,10 @@ func TestNoCellReturnsThoughTheLostRevisionsSpanItsAgeLimit(t *testing.T) {
 // B175. The lost records are those that a server published, and the storage nodes reboot too, which shuts out the old client.
 func TestNoCellReturnsThatExpiredInLostRevisionsWithNoLeader(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
-		const backdate = 10 * time.Second // The last leader has vouched for that timestamp.
-		table, st := v.createAging(tern.Rule{MaxAge: backdate + 2500*time.Millisecond}), &stage{trial: v.trial}
+		table, st := v.createAging(tern.Rule{MaxAge: 2500 * time.Millisecond}), &stage{trial: v.trial}
 		v.putAmongLastingCells(table, "b")
 		time.Sleep(3 * time.Second)
-		v.must(table.Apply(v.within(serviceLimit), []byte("a"), tern.Put("f", nil, tern.At(time.Now().Add(-backdate)), []byte("v"))))
+		v.awaitPut(table, "a")
 		restart := st.killMasters()
 		heal := st.sever(hostsOf(v.stores...), []*world.Host{v.Etcd})
 		time.Sleep(100 * time.Millisecond)

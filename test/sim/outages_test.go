@@ -384,7 +384,7 @@ func (v *versions) requireExpired(table *tern.Table, key string, late testkit.Er
 	}
 }
 
-// No server has vouched for the timestamp, and one that is paused could yet choose it.
+// B437. No server has vouched for the timestamp to a leader.
 func TestBugACellFromJustBeforeAFailoverWaitsForALeader(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		table := v.createAging(tern.Rule{MaxAge: 2 * time.Second})
@@ -392,6 +392,6 @@ func TestBugACellFromJustBeforeAFailoverWaitsForALeader(t *testing.T) {
 		v.must(table.Apply(v.within(serviceLimit), []byte("a"), tern.Put("f", nil, tern.At(time.Now()), []byte("v"))))
 		defer (&stage{trial: v.trial}).killMasters()()
 		time.Sleep(6 * time.Second)
-		v.requireExpired(table, "a", testkit.KnownBug(t, 437))
+		v.requireExpired(table, "a", t.Errorf)
 	})
 }

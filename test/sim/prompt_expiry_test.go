@@ -19,21 +19,11 @@ import (
 const fleeting = "fleeting"
 
 func (v *versions) createFleeting() {
-	v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: 2*time.Second + v.backdate}}}}))
-}
-
-// createBackdated is createFleeting for cells that must expire with no leader. Their timestamps are so old that the last one has vouched for them.
-func (v *versions) createBackdated() {
-	v.backdate = 10 * time.Minute
-	v.createFleeting()
+	v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: tern.Rule{MaxAge: 2 * time.Second}}}}))
 }
 
 func (v *versions) putFleeting() {
-	at := tern.ServerTime
-	if v.backdate != 0 {
-		at = tern.At(time.Now().Add(-v.backdate))
-	}
-	v.must(v.admin.Table(fleeting).Apply(v.within(serviceLimit), []byte("a"), tern.Put("f", nil, at, []byte("v"))))
+	v.must(v.admin.Table(fleeting).Put(v.within(serviceLimit), []byte("a"), "f", nil, []byte("v")))
 }
 
 func (v *versions) requireFleeting(cells int, when string) {
@@ -149,7 +139,7 @@ func TestBugCellsExpireWithoutALeaderAndStayExpired(t *testing.T) {
 	for name, s := range map[string]setting{"one machine": onOneMachine(), "many": calm()} {
 		t.Run(name, func(t *testing.T) {
 			onClocks(t, s, func(v *versions) {
-				v.createBackdated()
+				v.createFleeting()
 				restart := (&stage{trial: v.trial}).killMasters()
 				time.Sleep(20 * time.Second)
 				v.putFleeting()
@@ -166,12 +156,13 @@ func TestBugCellsExpireWithoutALeaderAndStayExpired(t *testing.T) {
 	}
 }
 
-// Only a leader can tell that the server was not paused. No read waits for one.
+// Only a leader can tell that a silent server was not paused. No read waits for one.
 func TestACellThatIsStampedWithNoLeaderExpiresUnderTheNext(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		v.createFleeting()
 		table := v.createAging(tern.Rule{MaxAge: time.Minute})
-		restart := (&stage{trial: v.trial}).killMasters()
+		st := &stage{trial: v.trial}
+		restart := all(st.always(world.Lose, step(nil, "clock.read", nil)), st.killMasters())
 		time.Sleep(20 * time.Second)
 		v.putFleeting()
 		v.awaitPut(table, "a")
@@ -296,7 +287,7 @@ func TestBugAFailoverExpiresNothingEarlyOrLate(t *testing.T) {
 // B38. Servers hide a cell only by a watermark that etcd has, since no later owner may bring it back. So a read of it must wait, and no other.
 func TestBugNothingExpiresWhileEtcdHasNoQuorum(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
-		v.createBackdated()
+		v.createFleeting()
 		v.putFleeting()
 		table, ahead := v.admin.Table(fleeting), tern.At(time.Now().Add(time.Minute))
 		v.must(table.Apply(v.within(serviceLimit), []byte("b"), tern.Put("f", nil, ahead, nil)))
@@ -313,8 +304,7 @@ func TestBugNothingExpiresWhileEtcdHasNoQuorum(t *testing.T) {
 // B38. The rule keeps a column's newest version for ever, and the others for two seconds.
 func TestBugOldVersionsOutliveTheirAgeWhileEtcdHasNoQuorum(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
-		v.backdate = 10 * time.Minute
-		rule := tern.Rule{Intersection: []tern.Rule{{MaxAge: 2*time.Second + v.backdate}, {MaxVersions: 1}}}
+		rule := tern.Rule{Intersection: []tern.Rule{{MaxAge: 2 * time.Second}, {MaxVersions: 1}}}
 		v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: rule}}}))
 		table := v.admin.Table(fleeting)
 		for _, column := range []string{"", "other"} {
@@ -329,7 +319,7 @@ func TestBugOldVersionsOutliveTheirAgeWhileEtcdHasNoQuorum(t *testing.T) {
 		if row, err := table.Get(v.within(100*time.Millisecond), []byte("b")); err != nil || len(row.Cells) != 2 {
 			t.Errorf("a read of live cells gave %v, %v", row.Cells, err)
 		}
-		if _, err := table.Get(v.within(100*time.Millisecond), []byte("a"), tern.Where(tern.Between(tern.At(time.Now().Add(-v.backdate)), tern.At(time.Now().Add(day))))); err != nil {
+		if _, err := table.Get(v.within(100*time.Millisecond), []byte("a"), tern.Where(tern.Between(tern.At(time.Now()), tern.At(time.Now().Add(day))))); err != nil {
 			t.Errorf("a read of later times gave %v", err)
 		}
 		time.AfterFunc(2*time.Second, regain)
@@ -387,7 +377,7 @@ func TestBugASlowClockHoldsTheWatermarkBackWithoutALeader(t *testing.T) {
 // B38. The last leader published the time, and died before any server had heard from it.
 func TestBugALeaderThatPolledNobodyHidesALateWatermark(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
-		v.createBackdated()
+		v.createFleeting()
 		v.putFleeting()
 		defer v.leadUnheard(func() {}, func() {})()
 		defer v.lagServers()()
@@ -452,11 +442,11 @@ func TestAFailoverStallsNoReadOfExpiringCells(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			onClocks(t, calm(), func(v *versions) {
-				v.createBackdated()
+				v.createFleeting()
 				table := v.admin.Table(fleeting)
 				var cells tern.Batch
 				for i := range 300 {
-					cells.Put([]byte("a"), "f", nil, tern.At(time.Now().Add(time.Duration(i)*100*time.Millisecond-v.backdate)), nil)
+					cells.Put([]byte("a"), "f", nil, tern.At(time.Now().Add(time.Duration(i)*100*time.Millisecond)), nil)
 				}
 				v.must(table.Write(v.within(serviceLimit), &cells))
 				time.Sleep(3 * time.Second)
@@ -467,7 +457,7 @@ func TestAFailoverStallsNoReadOfExpiringCells(t *testing.T) {
 					began := time.Now()
 					row, err := table.Get(v.within(time.Second), []byte("a"))
 					v.must(err)
-					if age := began.Sub(row.Cells[len(row.Cells)-1].Timestamp.Time()) - v.backdate; age > 3100*time.Millisecond {
+					if age := began.Sub(row.Cells[len(row.Cells)-1].Timestamp.Time()); age > 3100*time.Millisecond {
 						v.must(fmt.Errorf("a cell was returned at an age of %v", age))
 					}
 					time.Sleep(100 * time.Millisecond)
@@ -482,7 +472,7 @@ func TestBugASlowClockHidesALateWatermarkWithoutALeader(t *testing.T) {
 	for _, since := range []string{"before the last poll", "after it"} {
 		t.Run(since, func(t *testing.T) {
 			onClocks(t, calm(), func(v *versions) {
-				v.createBackdated()
+				v.createFleeting()
 				v.putFleeting()
 				owner := v.named((&stage{trial: v.trial}).rows(fleeting)[0].Owner.Name)
 				if since == "after it" {
@@ -543,7 +533,7 @@ func TestNoServerTakesAStepThatTheWitnessesDoNotProve(t *testing.T) {
 // B38. Only the last poll of a master that has gone shows that the publications are late.
 func TestBugALateWatermarkGoesUnnoticedWithoutALeader(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
-		v.createBackdated()
+		v.createFleeting()
 		v.putFleeting()
 		for _, n := range v.servers {
 			defer n.LagWatches(4 * time.Second)()

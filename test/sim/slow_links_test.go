@@ -31,9 +31,8 @@ func TestBugAServerWithASlowLinkStopsExpiry(t *testing.T) {
 
 // longestRead delays what the leader sends, and reads a row in which cells fall due all the time.
 func (st *stage) longestRead(delay time.Duration) (longest time.Duration) {
-	v := st.newVersions()
-	v.createBackdated()
-	table, first := st.admin.Table(fleeting), time.Now().Add(-v.backdate)
+	const backdate = 10 * time.Minute
+	table, first := st.newVersions().createAging(tern.Rule{MaxAge: backdate + 2*time.Second}), time.Now().Add(-backdate)
 	for i := range 500 {
 		at := tern.At(first.Add(time.Duration(i) * 100 * time.Millisecond))
 		st.must(table.Apply(st.within(serviceLimit), []byte("a"), tern.Put("f", fmt.Append(nil, i), at, []byte("v"))))

@@ -27,7 +27,6 @@ type versions struct {
 	column       int                  // It changes after each failure, which may land late.
 	acknowledged map[string][]version // By row, oldest first.
 	ahead        []string             // The rows whose timestamps may be in the future, or beyond those that follow in other columns.
-	backdate     time.Duration        // See createBackdated.
 }
 
 type version struct {

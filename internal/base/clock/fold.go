@@ -66,3 +66,29 @@ func (h History) Extends(earlier History) bool {
 	}
 	return h.Count() >= earlier.Count()
 }
+
+// AddStep adds a step to the record that is to replace old.
+func (r *Record) AddStep(kind StepKind, offset int64, old Record) {
+	r.Add(Step{Kind: kind, Run: r.Run, Heard: old.Heard, RollCall: old.RollCall, Offset: offset})
+}
+
+// AddPause is AddStep for the lapses that old does not cover. It reports whether there are any.
+func (r *Record) AddPause(lapses []Lapse, old Record) bool {
+	if lapses = slices.DeleteFunc(slices.Clone(lapses), old.Covers); len(lapses) == 0 {
+		return false
+	}
+	r.AddStep(Pause, old.Offset(), old)
+	pause := &r.Steps[len(r.Steps)-1]
+	pause.Since, pause.After = r.Run, old.Run
+	for _, l := range lapses {
+		pause.Since, pause.Until, pause.By = min(pause.Since, l.From), max(pause.Until, l.To), max(pause.By, l.By)
+	}
+	return true
+}
+
+// AddKnown is AddStep if every server has now heard of the last move.
+func (r *Record) AddKnown(old Record) {
+	if moved := old.Last(Move); moved > old.Last(Known) && max(r.Heard, old.RollCall.Heard) > moved {
+		r.AddStep(Known, old.Offset(), old)
+	}
+}

@@ -22,13 +22,15 @@ const (
 // An age limit is counted on the run count: a cell has expired if it is too old even by the least offset
 // that was in use during the last age limit of running. So no step forward expires a cell. See Cutoff.
 //
-// A timestamp expires only once every server that could have chosen it has vouched for it to a leader. If one was behind then,
+// A timestamp expires only once every server that could have chosen it has vouched for it, to a leader or in a RollCall. If one was behind then,
 // or has died and may have been, a step keeps the timestamp for that much longer.
 type Record struct {
 	// Run is the run count, in microseconds. It began as the time of day, and never goes back.
 	Run int64
 	// Heard is the run count up to which every server has vouched for its timestamps. Only a leader raises it, and it never goes back.
 	Heard int64
+	// RollCall may reach beyond Heard, from cluster version 6. It goes back only to zero, once Heard has passed it.
+	RollCall RollCall `json:",omitzero" cbor:",omitzero"`
 	// Term is the run count at which the latest leader began.
 	Term int64
 	// WaitUntil is a run count before which servers choose no timestamp. After an outage, it gives the clocks time to be read.
@@ -75,6 +77,8 @@ type Step struct {
 	Until      int64 `json:",omitzero" cbor:",omitempty"` // Likewise, from cluster version 5. Zero stands for Run.
 	After      int64 `json:",omitzero" cbor:",omitempty"` // Likewise: the Run of the record before.
 	Dropped    int   `json:",omitzero" cbor:",omitempty"` // How many of the steps before it have gone, from cluster version 6.
+	// RollCall is that of the record before.
+	RollCall RollCall `json:",omitzero" cbor:",omitzero"`
 }
 
 func (s Step) until() int64 { return cmp.Or(s.Until, s.Run) }
@@ -138,7 +142,7 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 
 	// A silence counts as part of the age limit that it overlaps.
 	start := r.lessMargin(r.Run) - age.Microseconds()
-	from := min(start, r.heldAt(r.Heard, age))
+	from := min(start, r.heldBy(r.Heard, r.RollCall, age))
 	for _, s := range steps {
 		if s.Kind == Silence && s.Run >= start {
 			from = min(from, r.heldAt(s.Heard, age))
@@ -146,7 +150,7 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 		if s.Kind == Pause && s.until() >= start {
 			expired := r.lessMargin(cmp.Or(s.After, s.Run)) - age.Microseconds() // Before the step, and so for good.
 			if r.vouchedAt(s.Run) {
-				expired = min(expired, r.heldAt(s.Heard, age))
+				expired = min(expired, r.heldBy(s.Heard, s.RollCall, age))
 			}
 			from = min(from, max(start-s.By, s.Since, expired))
 		}
@@ -191,7 +195,7 @@ func (r *Record) Highest(age time.Duration, steps int) int64 {
 	highest := r.Cutoff(age)
 	for i := len(r.Steps) - 1; i >= 0 && i+r.Steps[i].Dropped >= steps; i-- {
 		before := Record{Run: r.Steps[i].Run, Heard: r.Steps[i].Heard, StrictFrom: r.StrictFrom, VouchedFrom: r.VouchedFrom, History: History{r.Steps[:i], r.Leaps}}
-		if r.rewinds(i) {
+		if before.RollCall = r.Steps[i].RollCall; r.rewinds(i) {
 			highest = max(highest, before.Cutoff(age))
 		}
 	}

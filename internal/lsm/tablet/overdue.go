@@ -36,6 +36,7 @@ func (v *View) refuseOverdue(cells block.Cursor, wanted *cell.Bounds) block.Curs
 	}
 	due, by := *published, (late - overdueAfter).Microseconds()
 	due.Run, due.Heard = due.Run+by, due.Heard+by
+	due.RollCall.Run, due.RollCall.Heard = due.RollCall.Run+by, due.RollCall.Heard+by
 	c := &overdueCursor{Cursor: cells, wanted: wanted}
 	c.families, c.horizon = underOneHorizon(v.edition.Families, due.Horizon(v.edition.ages))
 	return c

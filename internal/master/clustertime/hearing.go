@@ -39,11 +39,7 @@ func (j *judge) hear(round round, first, waited bool) {
 	if first {
 		newcomer = j.inherited
 	}
-	for _, id := range round.unfenced {
-		if _, known := j.heard[id]; !known {
-			j.heard[id] = newcomer
-		}
-	}
+	j.expect(round.unfenced, newcomer)
 	j.hearServers(round.readings)
 
 	gone := maps.Clone(j.heard)
@@ -64,6 +60,15 @@ func (j *judge) hear(round round, first, waited bool) {
 		delete(j.slips, id)
 		delete(j.paces, id)
 		delete(j.doubts, id)
+	}
+}
+
+// expect has expiry wait for the servers that are new to this leader, from a run count on.
+func (j *judge) expect(servers []ids.Incarnation, since int64) {
+	for _, id := range servers {
+		if _, known := j.heard[id]; !known {
+			j.heard[id] = since
+		}
 	}
 }
 

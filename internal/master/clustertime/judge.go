@@ -79,7 +79,7 @@ func resume(last clock.Record, t registry.Time, own reading) *judge {
 	j.heard, j.slips, j.paces = map[ids.Incarnation]int64{}, map[ids.Incarnation]int64{}, map[ids.Incarnation]pace{}
 	j.doubts, j.inherited = map[ids.Incarnation]doubt{}, last.Heard
 	for _, id := range t.Silent {
-		j.heard[id] = j.inherited
+		j.heard[id], j.fencing = j.inherited, last.Run // It may be sealed by now.
 	}
 	for boot, servers := range t.Servers {
 		for _, id := range servers {
@@ -320,32 +320,27 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 	if next.Heard < old.Heard || j.waitUntil != 0 { // A witness may yet show that the servers were behind.
 		next.Heard = old.Heard
 	}
+	if old.RollCall.Heard > next.Heard {
+		next.RollCall = old.RollCall
+	}
 	j.Heard, j.Silent = next.Heard, j.silent()
 
-	add := func(kind clock.StepKind, offset int64) {
-		next.Add(clock.Step{Kind: kind, Run: next.Run, Heard: old.Heard, Offset: offset})
-	}
+	add := func(kind clock.StepKind, offset int64) { next.AddStep(kind, offset, old) }
 	if j.silenceAt > old.Last(clock.Silence) {
 		j.silenceAt = min(j.silenceAt, next.Run)
 		add(clock.Silence, old.Offset())
 	}
-	if j.lapses = slices.DeleteFunc(j.lapses, old.Covers); len(j.lapses) > 0 {
-		add(clock.Pause, old.Offset())
-		pause := &next.Steps[len(next.Steps)-1]
-		pause.Since, pause.After = next.Run, old.Run
-		for _, l := range j.lapses {
-			pause.Since, pause.Until, pause.By = min(pause.Since, l.From), max(pause.Until, l.To), max(pause.By, l.By)
-		}
-		if !j.vouching {
+	if j.lapses = slices.DeleteFunc(j.lapses, old.Covers); next.AddPause(j.lapses, old) {
+		if pause := &next.Steps[len(next.Steps)-1]; !j.vouching {
 			pause.Until, pause.After = 0, 0
 		} else if j.safeguards {
 			next.Fold()
 		}
 	}
-	if moved := old.Last(clock.Move); j.offset != old.Offset() {
+	if j.offset != old.Offset() {
 		add(clock.Move, j.offset)
-	} else if moved > old.Last(clock.Known) && next.Heard > moved {
-		add(clock.Known, j.offset)
+	} else {
+		next.AddKnown(old)
 	}
 	if j.expireAt > old.Last(clock.Expire) {
 		j.expireAt = min(j.expireAt, next.Run)

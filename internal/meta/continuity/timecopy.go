@@ -27,8 +27,8 @@ func (g *guard) KeepTime(ctx context.Context, c registry.TimeCopy) error {
 		return ctx.Err()
 	}
 	follows := func() bool { s := f.last.Load(); return !s.barred && s.followed.Current == c.Timeline }
-	if follows() && c.Supersedes(registry.DecodeTimeCopy(*f.kept.stored.Load())) {
-		stored, err := json.Marshal(c)
+	if kept, changed := c.Over(registry.DecodeTimeCopy(*f.kept.stored.Load())); changed && follows() {
+		stored, err := json.Marshal(kept)
 		if err == nil {
 			err = f.KeepTime(stored)
 		}

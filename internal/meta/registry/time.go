@@ -31,6 +31,8 @@ type storedRun struct {
 	StrictFrom  int64        `json:",omitzero"`
 	VouchedFrom int64        `json:",omitzero"`
 	Leaps       []clock.Leap `json:",omitzero"`
+
+	RollCall clock.RollCall `json:",omitzero"`
 }
 
 // WatermarkPart is the value of one of a Watermark's keys.
@@ -60,7 +62,7 @@ func WatermarkOf(parts []WatermarkPart) (w Watermark) {
 			w.History = *part.history
 			continue
 		}
-		w.Run, w.Heard, w.Term, w.WaitUntil = part.Micros, part.Heard, part.Term, part.WaitUntil
+		w.Run, w.Heard, w.RollCall, w.Term, w.WaitUntil = part.Micros, part.Heard, part.RollCall, part.Term, part.WaitUntil
 		w.StrictFrom, w.VouchedFrom, w.Leaps, w.Revision = part.StrictFrom, part.VouchedFrom, part.Leaps, part.revision
 		if w.Heard == 0 {
 			w.Heard = w.Run
@@ -87,6 +89,7 @@ func (r *Registry) MirrorWatermark(ctx context.Context) (*Mirror[WatermarkPart],
 // putWatermark returns what replaces one publication by the next.
 func putWatermark(old Watermark, next clock.Record) []kv.Op {
 	run := storedRun{Micros: next.Run, Heard: next.Heard, Term: next.Term, WaitUntil: next.WaitUntil, StrictFrom: next.StrictFrom, VouchedFrom: next.VouchedFrom}
+	run.RollCall = next.RollCall
 	if next.Count() == 0 { // With the first step, the leaps move to keyspace.StepsKey.
 		run.Leaps = next.Leaps
 	}

@@ -21,9 +21,26 @@ type TimeCopy struct {
 	Time     Time
 }
 
-// Supersedes puts Heard first, since two nodes may race to publish, and either may rely on its copy.
+// Over returns what a storage node keeps if it has old, and gets c.
+func (c TimeCopy) Over(old TimeCopy) (_ TimeCopy, changed bool) {
+	if c.supersedes(old) {
+		return c.withRollCallOf(old), true
+	}
+	kept := old.withRollCallOf(c)
+	return kept, kept.Record.RollCall != old.Record.RollCall
+}
+
+// withRollCallOf keeps a roll call that another node may have published. It holds only beside the steps that went with it.
+func (c TimeCopy) withRollCallOf(other TimeCopy) TimeCopy {
+	if its := other.Record.RollCall; c.Timeline == other.Timeline && its.Heard > c.Record.Heard && other.Record.Count() <= c.Record.Count() {
+		c.Record.RollCall = c.Record.RollCall.Latest(its)
+	}
+	return c
+}
+
+// supersedes puts Heard first, since two nodes may race to publish, and either may rely on its copy.
 // But one that is far ahead of a later leader or step was never published: its server had counted an outage, and the cluster has not.
-func (c TimeCopy) Supersedes(old TimeCopy) bool {
+func (c TimeCopy) supersedes(old TimeCopy) bool {
 	own, its := c.Record, old.Record
 	abandoned := its.Heard > own.Run+clock.MaxOffset.Microseconds() && (own.Term > its.Term || own.Count() > its.Count())
 	return c.Timeline != old.Timeline || abandoned || cmp.Or(cmp.Compare(own.Heard, its.Heard), cmp.Compare(own.Run, its.Run)) > 0
@@ -55,6 +72,11 @@ func (c TimeCopy) withAll(copies []TimeCopy) TimeCopy {
 			best = best.with(other)
 		}
 	}
+	for _, other := range copies {
+		other.Timeline = best.Timeline
+		best = best.withRollCallOf(other)
+	}
+	best.Record.RollCall.Heard = min(best.Record.RollCall.Heard, best.Record.Run) // Timestamps may go on from there.
 	return best
 }
 
@@ -95,7 +117,7 @@ func (r *Registry) RegainTime(ctx context.Context, on Identity, votes []timeline
 	}
 	left, _, err := r.Time(ctx)
 	best := TimeCopy{Record: old.Record, Time: left}.withAll(copies)
-	if err != nil || best.Record.Run == old.Run && best.Record.Heard == old.Heard {
+	if err != nil || best.Record.Run == old.Run && best.Record.Heard == old.Heard && best.Record.RollCall == old.RollCall {
 		return nil, err
 	}
 	return append(putWatermark(old, best.Record), put(keyspace.TimeKey, best.Time)), nil

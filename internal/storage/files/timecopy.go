@@ -31,6 +31,15 @@ func (c *Client) CopyTime(ctx context.Context, record clock.Record, t registry.T
 type TimeCopier struct {
 	mu    sync.Mutex
 	heard int64 // The highest clock.Record.Heard that has been copied.
+
+	rollCall clock.RollCall // The last that has been.
+}
+
+// RollCall returns the last that has been copied, and so may be published.
+func (t *TimeCopier) RollCall() clock.RollCall {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.rollCall
 }
 
 // Copy begins to copy the record that is to replace old, and waits briefly.
@@ -45,7 +54,7 @@ func (t *TimeCopier) Copy(c *Client, old, next clock.Record, with registry.Time)
 		if c.CopyTime(c.ctx, next, with) == nil {
 			t.mu.Lock()
 			defer t.mu.Unlock()
-			t.heard = max(t.heard, next.Heard)
+			t.heard, t.rollCall = max(t.heard, next.Heard), next.RollCall
 		}
 	}()
 	select {
