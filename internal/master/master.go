@@ -308,6 +308,10 @@ func (m *master) stand(ctx context.Context) error {
 		return err
 	}
 	m.heedless.Note(others)
+	seen, err := clustertime.Sight(ctx, m.Registry, m.Clock)
+	if err != nil {
+		return err
+	}
 	term, err := m.Registry.CampaignLate(ctx, lease, m.Name, m.Addr, wait)
 	if err != nil {
 		return err
@@ -330,7 +334,7 @@ func (m *master) stand(ctx context.Context) error {
 	if l.upgrade, err = upgrade.Start(l.Term, m.Members, &m.heedless, servers); err != nil {
 		return err
 	}
-	if l.time, err = clustertime.Start(l.Term, m.Name, m.Addr, m.Clock, servers, &m.hold); err != nil {
+	if l.time, err = clustertime.Start(l.Term, m.Name, m.Addr, m.Clock, servers, &m.hold, seen); err != nil {
 		return err
 	}
 	l.Time = l.time

@@ -293,7 +293,7 @@ func TestBugCellsExpireLateAfterTheMastersOfALargeClusterAreRecovered(t *testing
 	expireAfterARecovery(t, t.Errorf, s, (*versions).ExpireLeases)
 }
 
-// B176. The run count stands still until a master leads, some seconds after the power is back.
+// B176. A master leads only some seconds after the power is back.
 func TestBugTheLastCellsBeforeAPowerCutAreLaterThanItsLength(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
 		const outage = 8 * time.Second
@@ -305,7 +305,7 @@ func TestBugTheLastCellsBeforeAPowerCutAreLaterThanItsLength(t *testing.T) {
 		restore()
 		defer v.stores[0].powerOff(nil)()
 		time.Sleep(time.Until(written.Add(time.Minute + outage + 3*time.Second)))
-		v.requireExpired(table, "a", testkit.KnownBug(t, 176))
+		v.requireExpired(table, "a", t.Errorf)
 	})
 }
 
@@ -393,5 +393,28 @@ func TestBugACellFromJustBeforeAFailoverWaitsForALeader(t *testing.T) {
 		defer (&stage{trial: v.trial}).killMasters()()
 		time.Sleep(6 * time.Second)
 		v.requireExpired(table, "a", t.Errorf)
+	})
+}
+
+// B520. The leader after a power cut moves the time, and dies before it has settled the silence of the dead servers.
+func TestBugAFailoverJustAfterAPowerCutDelaysItsLastCells(t *testing.T) {
+	onClocks(t, calm(), func(v *versions) {
+		const outage = 20 * time.Second
+		st, table := &stage{trial: v.trial}, v.createAging(tern.Rule{MaxAge: time.Minute})
+		v.awaitPut(table, "a")
+		written := time.Now()
+		restore := v.blackout(nil)
+		time.Sleep(outage)
+		restore()
+		for now := (registry.Watermark{}); now.Offset() == 0 && time.Since(written) < time.Minute; time.Sleep(5 * time.Millisecond) {
+			now, _ = v.registry.Watermark(v.ctx)
+		}
+		restart := st.killMasters()
+		time.Sleep(15 * time.Second)
+		restart()
+		time.Sleep(time.Until(written.Add(time.Minute + outage - time.Second)))
+		v.requireValues(table, "a", "v")
+		time.Sleep(4 * time.Second)
+		v.requireValues(table, "a")
 	})
 }

@@ -213,8 +213,10 @@ func (j *judge) lastWriteOfStrangers(readings []reading) (last int64) {
 // An acknowledged record is on two nodes of a volume, so it takes two that are silent or have restarted to hide one.
 func (j *judge) lastWrite(round round, id ids.Incarnation) (last int64) {
 	// The run count stands still in an outage, so a node that started during one knows of less than its span suggests.
-	if j.Gap || j.offset != j.published.Offset() || j.published.Last(clock.Move) > j.heard[id] {
-		last = j.began
+	if j.Gap || j.offset != j.published.Offset() {
+		last = j.Resumed
+	} else if moved := j.published.Last(clock.Move); moved > j.heard[id] {
+		last = min(j.Resumed, moved)
 	}
 	noneAfter := map[string]int64{}
 	for _, r := range round.readings {

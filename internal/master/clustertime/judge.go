@@ -46,6 +46,7 @@ type judge struct {
 
 	registry.Time
 	published clock.Record // The latest that etcd is known to have.
+	sighting  Sighting
 
 	run    int64 // The run count
 	uptime int64 // at this uptime of the leader's.
@@ -129,6 +130,9 @@ func (j *judge) weigh(round round) {
 	}
 	witnessed := j.catchUp(readings, v, first, waited)
 	if first {
+		if stood := j.countCandidacy(v); !witnessed || !j.Gap || j.Resumed == 0 {
+			j.Resumed = j.run - stood
+		}
 		j.unwitnessed = !witnessed
 		j.began, j.Gap = max(j.run, j.published.Term+1), j.Gap || !witnessed && j.published.Run != 0
 	}

@@ -135,6 +135,8 @@ type Time struct {
 	Heard int64 `json:",omitzero"`
 	// Silent lists the servers that had not been heard for some seconds, or since one was fenced.
 	Silent []ids.Incarnation `json:",omitzero"`
+	// Resumed is a run count since which it has not stood still. While there is a Gap, one leader hands it to the next.
+	Resumed int64 `json:",omitzero"`
 	// Generation is that of the records' timeline.History. Cluster version 3 lacks it.
 	Generation *uint64 `json:",omitzero"`
 	// OldLead is how far timestamps were ahead of the watermark, if cluster version 2 published last. It is the first offset.
