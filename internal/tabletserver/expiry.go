@@ -129,6 +129,11 @@ func (s *server) advanceWatermark(ctx context.Context, in *incarnation, p *publi
 	left, _, err := s.Registry.Time(ctx)
 	next.Run += time.Since(asked).Microseconds() // Or a slow member of etcd would make every record late.
 	if err == nil {
+		if left.Left {
+			if next.Heard = max(next.Heard, min(left.Heard, next.Run)); next.AddPause(left.Lapses, old.Record) {
+				next.Fold()
+			}
+		}
 		next.AddKnown(old.Record)
 		next.TakeRollCall(called, old.Record)
 		p.copier.Copy(s.files, old.Record, next, left)

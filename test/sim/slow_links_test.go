@@ -60,11 +60,33 @@ func TestBugASlowLeaderStallsReadsOfExpiringCells(t *testing.T) {
 	}
 }
 
+// B485.
 func TestBugReadsOfExpiringCellsWaitWhileASlowMasterLeads(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		st.otherMaster().kill()
 		if took := st.longestRead(750 * time.Millisecond); took > time.Second {
-			testkit.KnownBug(t, 485)("a read took %v", took)
+			t.Errorf("a read took %v", took)
+		}
+	})
+}
+
+// B485.
+func TestBugShortAgeLimitsAreLateWhileASlowMasterLeads(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		v := st.newVersions()
+		v.createFleeting()
+		st.otherMaster().kill()
+		defer st.master.DelaySending(750 * time.Millisecond)()
+		for range 10 {
+			v.putFleeting()
+			time.Sleep(1900 * time.Millisecond)
+			v.requireFleeting(1, "just within its age limit")
+			time.Sleep(3100 * time.Millisecond)
+			v.requireFleeting(0, "over a second and two round trips after it was due")
+		}
+		record, err := st.registry.Watermark(st.ctx)
+		if st.must(err); record.Run-record.Heard > (10 * time.Second).Microseconds() {
+			t.Errorf("what the leader has heard is not published: %+v", record)
 		}
 	})
 }

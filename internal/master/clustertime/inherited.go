@@ -94,7 +94,8 @@ func (s *Service) checkInherited(last registry.Watermark, hold *Hold) error {
 		s.Log.Warn("setting back the time by which cells expire", "event", "master", "from", utc(last.Run), "to", utc(now),
 			"why", "an earlier version had believed a wrong clock")
 		s.judge.run, s.judge.published = now, clock.Record{Run: now, Heard: now}
-		return s.AsLeader.PutTime(s.Ctx, last, s.judge.published, registry.Time{}, nil)
+		_, err := s.AsLeader.PutTime(s.Ctx, last, s.judge.published, registry.Time{}, nil)
+		return err
 	}
 }
 

@@ -79,6 +79,7 @@ func resume(last clock.Record, t registry.Time, own reading) *judge {
 	j.adopt(registry.Oldest, last)
 	j.heard, j.slips, j.paces = map[ids.Incarnation]int64{}, map[ids.Incarnation]int64{}, map[ids.Incarnation]pace{}
 	j.doubts, j.inherited = map[ids.Incarnation]doubt{}, last.Heard
+	j.lapses, j.Left, j.Lapses = t.Lapses, false, nil
 	for _, id := range t.Silent {
 		j.heard[id], j.fencing = j.inherited, last.Run // It may be sealed by now.
 	}
@@ -351,6 +352,12 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 		add(clock.Expire, j.offset)
 	}
 	return next
+}
+
+// routine reports whether a record differs from the one before only in ways that a server may publish.
+func (j *judge) routine(old, next clock.Record) bool {
+	return j.safeguards && old.VouchedFrom != 0 && next.Term == old.Term && next.WaitUntil == old.WaitUntil &&
+		next.Offset() == old.Offset() && next.Last(clock.Expire) == old.Last(clock.Expire) && next.Last(clock.Silence) == old.Last(clock.Silence)
 }
 
 func abs(n int64) int64 { return max(n, -n) }

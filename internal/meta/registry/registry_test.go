@@ -64,7 +64,7 @@ func TestGoldenKeys(t *testing.T) {
 	lease, term := lead(ctx, r, "master-1")
 	server := must(r.Join(ctx, lease, "server-1", "server-1:1"))
 	moved := clock.History{Steps: []clock.Step{{Kind: clock.Move, Run: 5, Heard: 4, Offset: 3}}, Leaps: []clock.Leap{{From: 1, To: 2, By: 3}}}
-	check(term.PutTime(ctx, Watermark{}, clock.Record{Run: 1_800_000_000_000_000, Heard: 6, Term: 2, WaitUntil: 7, History: moved}, Time{
+	must(term.PutTime(ctx, Watermark{}, clock.Record{Run: 1_800_000_000_000_000, Heard: 6, Term: 2, WaitUntil: 7, History: moved}, Time{
 		Witnesses: map[string]int64{"a B": 2}, Servers: map[string][]ids.Incarnation{"a B": {1}}, Gap: true, Agreed: true,
 	}, Paces{1: {Boot: "a B", Lead: 2}}))
 	check(term.ClaimTurn(ctx))
@@ -354,7 +354,8 @@ func TestStaleRecordsAreNotWrittenBack(t *testing.T) {
 func second(_ any, err error) error { return err }
 
 func putRun(ctx context.Context, term *Term, run int64) error {
-	return term.PutTime(ctx, must(term.Watermark(ctx)), clock.Record{Run: run}, Time{}, nil)
+	_, err := term.PutTime(ctx, must(term.Watermark(ctx)), clock.Record{Run: run}, Time{}, nil)
+	return err
 }
 
 func TestTheTimeOfEarlierVersionsBecomesARunCount(t *testing.T) {

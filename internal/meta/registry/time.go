@@ -112,12 +112,21 @@ func (t *Term) ClaimTurn(ctx context.Context) error {
 }
 
 // PutTime publishes a record and what goes with it, if old is still the latest. If paces is nil, they stay as they are.
-func (t *Term) PutTime(ctx context.Context, old Watermark, next clock.Record, now Time, paces Paces) error {
-	ops := append(putWatermark(old, next), put(keyspace.TimeKey, now), kv.Op{Key: keyspace.TurnKey})
+func (t *Term) PutTime(ctx context.Context, old Watermark, next clock.Record, now Time, paces Paces) (kv.Revision, error) {
+	return t.commitAt(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, append(putWatermark(old, next), putTime(now, paces)...)...)
+}
+
+// LeaveTime is PutTime without the record, which a server makes of Time.Heard and Time.Lapses. It takes the revision of the last of either.
+func (t *Term) LeaveTime(ctx context.Context, last kv.Revision, now Time, paces Paces) (kv.Revision, error) {
+	return t.commitAt(ctx, []kv.Unchanged{{Key: keyspace.TimeKey, Revision: last}}, putTime(now, paces)...)
+}
+
+func putTime(now Time, paces Paces) []kv.Op {
+	ops := []kv.Op{put(keyspace.TimeKey, now), {Key: keyspace.TurnKey}}
 	if paces != nil {
 		ops = append(ops, put(keyspace.PacesKey, paces))
 	}
-	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.HorizonKey, Revision: old.Revision}}, ops...)
+	return ops
 }
 
 // Time is what one leader leaves the next, beside the Watermark, so that it can tell how much time has passed.
@@ -133,6 +142,9 @@ type Time struct {
 	DiffersBy int64 `json:",omitzero"`
 	// Heard is that of the leader's last record. Servers before cluster version 5 may have advanced the record's since.
 	Heard int64 `json:",omitzero"`
+	// Left says that the leader was too slow to publish that record. Whoever publishes next must cover the Lapses, and may then take over Heard.
+	Left   bool          `json:",omitzero"`
+	Lapses []clock.Lapse `json:",omitzero"`
 	// Silent lists the servers that had not been heard for some seconds, or since one was fenced.
 	Silent []ids.Incarnation `json:",omitzero"`
 	// Resumed is a run count since which it has not stood still. While there is a Gap, one leader hands it to the next.
