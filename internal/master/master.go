@@ -308,7 +308,7 @@ func (m *master) stand(ctx context.Context) error {
 		return err
 	}
 	m.heedless.Note(others)
-	seen, err := clustertime.Sight(ctx, m.Registry, m.Clock)
+	seen, err := m.Registry.Sight(ctx)
 	if err != nil {
 		return err
 	}

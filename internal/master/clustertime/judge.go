@@ -45,8 +45,8 @@ type judge struct {
 	unwitnessed bool // No machine could say how long ago the last term ended.
 
 	registry.Time
-	published clock.Record // The latest that etcd is known to have.
-	sighting  Sighting
+	published clock.Record      // The latest that etcd is known to have.
+	sighting  registry.Sighting // From before the election.
 
 	run    int64 // The run count
 	uptime int64 // at this uptime of the leader's.
@@ -196,6 +196,17 @@ func (j *judge) catchUp(readings []reading, v votes, first, waited bool) (witnes
 		}
 	}
 	return slices.ContainsFunc(readings, func(r reading) bool { return j.witnessedBy(r) != 0 })
+}
+
+// countCandidacy makes the run count include the time for which this master has waited to lead, and returns that time.
+// It is zero if servers have vouched to another leader meanwhile, whose count may have lacked it.
+func (j *judge) countCandidacy(v votes) (stood int64) {
+	if !j.vouching || !j.sighting.Holds(j.published) {
+		return 0
+	}
+	stood = time.Since(j.sighting.At).Microseconds()
+	j.run += max(min(j.sighting.Run+stood-j.run, v.latest-j.now()), 0)
+	return stood
 }
 
 // allowForOwnPause follows a gain of the run count. Servers that were paused with this leader have vouched by its count since the last readings.

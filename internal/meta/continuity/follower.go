@@ -137,6 +137,7 @@ type Follower struct {
 
 	told    atomic.Pointer[timeline.Position] // Nil, or the latest that Registry.Remember was given.
 	written atomic.Pointer[timeline.Position] // Nil, or the latest that has been written to the node's disk.
+	sighted atomic.Pointer[registry.Sighting] // Nil, or as in registry.Continuity.
 	kept    keptTime
 	saver   snapshot.Saver
 	writers writers // Of stamps.

@@ -1,11 +1,14 @@
 package continuity
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"sync/atomic"
+	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
 )
 
@@ -41,4 +44,18 @@ func (g *guard) KeepTime(ctx context.Context, c registry.TimeCopy) error {
 		return errs.New(errs.NotServing, "%s has heard of another timeline than the caller's", f.Name)
 	}
 	return nil
+}
+
+func (f *Follower) sight(ctx context.Context) {
+	if !f.Tallies {
+		f.sighted.Store(&registry.Sighting{At: time.Now()})
+		return
+	}
+	if seen, err := f.raw.Sight(kv.Unchecked(ctx)); err == nil {
+		f.sighted.Store(&seen)
+	}
+}
+
+func (g *guard) Sighted() registry.Sighting {
+	return *cmp.Or(g.follower.sighted.Load(), new(registry.Sighting))
 }

@@ -25,6 +25,7 @@ var errOthersVoting = errors.New("the masters have restarted, and most storage n
 func (f *Follower) consider(ctx context.Context, s *followerState, masters registry.Identity) error {
 	if s.proposal != masters.Current {
 		s.proposal, s.proposedAt, s.voted = masters.Current, time.Now(), false
+		f.sight(ctx)
 	}
 	foreign := s.cluster != "" && s.cluster != masters.Cluster
 	var objection string

@@ -11,6 +11,8 @@ import (
 // Continuity is what a node knows of the history of the records, and how it makes sure that they have not gone back (rule 9).
 // Package continuity implements it.
 type Continuity interface {
+	// Sighted returns what the node found while the last timeline awaited its vote, or zero. Only a master's has a record.
+	Sighted() Sighting
 	// Timeline returns the one that the node follows. It is zero if the node's last check did not find it confirmed,
 	// as when the node is cut off from the masters.
 	Timeline() timeline.ID
@@ -118,3 +120,5 @@ func (unguarded) RememberOrAsk(context.Context, timeline.Position, timeline.Posi
 func (unguarded) CheckFor(context.Context, string, timeline.Position, timeline.Position) error {
 	return nil
 }
+
+func (unguarded) Sighted() Sighting { return Sighting{} }

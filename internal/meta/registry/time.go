@@ -81,6 +81,26 @@ func (r *Registry) Watermark(ctx context.Context) (Watermark, error) {
 	return WatermarkOf(parts), err
 }
 
+// Sighting is a record of the time that etcd had at some moment. After a power cut of all, nothing else proves how long a master has waited to lead.
+type Sighting struct {
+	clock.Record
+	At time.Time
+}
+
+// Sight returns the earliest Sighting that this node has of the last leader's last word.
+func (r *Registry) Sight(ctx context.Context) (Sighting, error) {
+	last, err := r.Watermark(ctx)
+	if earlier := r.Sighted(); earlier.Holds(last.Record) {
+		return earlier, err
+	}
+	return Sighting{last.Record, time.Now()}, err
+}
+
+// Holds reports whether no server has vouched to a leader between the sighting and a record.
+func (s Sighting) Holds(r clock.Record) bool {
+	return s.Term != 0 && s.Term == r.Term && s.Heard == r.Heard
+}
+
 // MirrorWatermark follows Watermark: see WatermarkOf.
 func (r *Registry) MirrorWatermark(ctx context.Context) (*Mirror[WatermarkPart], error) {
 	return mirrorWith(ctx, r, keyspace.HorizonKey, decodeWatermarkPart)

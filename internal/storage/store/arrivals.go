@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -22,8 +23,9 @@ type arrivals struct {
 	last  map[ids.Incarnation]time.Time
 }
 
-func newArrivals() *arrivals {
-	return &arrivals{since: time.Now(), last: map[ids.Incarnation]time.Time{}}
+// newArrivals takes zero, or a time since which the node has held its folder without serving.
+func newArrivals(waiting time.Time) *arrivals {
+	return &arrivals{since: cmp.Or(waiting, time.Now()), last: map[ids.Incarnation]time.Time{}}
 }
 
 // note must be called before the records are written.

@@ -119,7 +119,7 @@ func Run(ctx context.Context, c Config) error {
 	var serving sync.WaitGroup
 	s := &store{
 		Config:     c,
-		arrivals:   newArrivals(),
+		arrivals:   newArrivals(c.Registry.Sighted().At),
 		commits:    groupCommit{turnOver: notify.NewSignal()},
 		replaying:  &serving,
 		verifying:  semaphore.NewWeighted(maxScans),
