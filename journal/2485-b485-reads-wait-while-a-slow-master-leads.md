@@ -10,12 +10,15 @@ The leader and the servers write one key, so a slow leader must stop them to pub
 
 ## Fix
 
-None yet. The leader's word could have a key of its own, which servers merge into the watermark. The roll call could time a read that needs the quorum.
+A slow leader that loses the race writes the key `time` alone, with what it has heard and the pauses that it has found. The next server to publish takes both over, and the [roll call](2437-b437-a-cell-from-just-before-a-failover.md) covers the seconds between.
+The leader claims a turn only for a new term, a move or a person's order, or while the cluster's version is below 6. The limit of 12 s is gone.
+
+**Open:** a server may still call the slow master's member of etcd. The simulation's etcd has no members, and the fix was not measured on real processes.
 
 ## Test
 
-`sim.TestBugReadsOfExpiringCellsWaitWhileASlowMasterLeads`, which is expected to fail.
+`sim.TestBugReadsOfExpiringCellsWaitWhileASlowMasterLeads`, which was the expected failure, and `sim.TestBugShortAgeLimitsAreLateWhileASlowMasterLeads`.
 
 ## Cost
 
-No cell expires early or returns.
+One more write for each race that a slow leader loses.

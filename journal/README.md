@@ -927,3 +927,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2504](2504-b504-one-slow-owner-paused-a-wide-write.md) B504: one slow owner held a wide write for half a minute
 - [2541](2541-b541-a-wait-for-an-owner-that-relays-miss.md) B541: a wide write waits 10 s for an owner that only the relays miss
 - [2193](2193-b193-a-silent-relay-and-deputy.md) B193: a silent relay with a silent deputy stalled wide writes
+- [2176](2176-b176-the-wait-for-a-leader-counted-as-outage.md) B176: the wait for a leader counted as part of a power cut
+- [2520](2520-b520-a-failover-after-a-power-cut-delayed-expiry.md) B520: a failover just after a power cut delayed its last cells

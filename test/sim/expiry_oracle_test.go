@@ -247,13 +247,13 @@ func (o *oracle) pause() {
 	o.rightFrom.running = o.now().running + settling
 }
 
-// killMastersFor allows for a reading of the clocks and its publication before, and for an election.
+// killMastersFor is for a server's pause or death, which only a leader settles. It allows for a reading of the clocks and its publication before, and for an election.
 func (o *oracle) killMastersFor(d time.Duration) (restart func()) {
 	o.leaderless = append(o.leaderless, interval{o.now().truth - 2*time.Second, o.now().truth + d + 10*time.Second})
 	return (&stage{trial: o.trial}).killMasters()
 }
 
-// failOver may delay only the cells that are both written and due while no master leads, and those that wait for a move forward.
+// failOver may delay only the cells that wait for a move forward.
 func (o *oracle) failOver() { o.failOverIn(between(o.r, 0, 15*time.Second)) }
 
 func (o *oracle) failOverIn(leaderless time.Duration) {

@@ -40,3 +40,17 @@ func TestADraftOfAStepHidesNoLaterCopyOfTheTime(t *testing.T) {
 	got := record(50).withAll([]TimeCopy{lostTheRace, published, draft}).Record
 	testkit.Equal(t, "the run count, and the end of the lag", [...]int64{got.Run, got.Last(clock.Expire)}, [...]int64{80, 80})
 }
+
+// A leader's draft races with a server's, which is published.
+func TestNoCopyTakesAwayARollCall(t *testing.T) {
+	published := clock.RollCall{Heard: 90, Run: 100}
+	servers := TimeCopy{Record: clock.Record{Term: 1, Run: 100, Heard: 10, RollCall: published}}
+	leaders := TimeCopy{Record: clock.Record{Term: 1, Run: 101, Heard: 20, RollCall: clock.RollCall{Heard: 80, Run: 90}}}
+	first, _ := leaders.Over(servers)
+	second, changed := servers.Over(leaders)
+	testkit.Equal(t, "whether the copy is written", changed, true)
+	for _, kept := range []TimeCopy{first, second, TimeCopy{Record: clock.Record{Term: 1}}.withAll([]TimeCopy{servers, leaders})} {
+		testkit.Equal(t, "the roll call", kept.Record.RollCall, published)
+		testkit.Equal(t, "what the leader has heard", kept.Record.Heard, 20)
+	}
+}

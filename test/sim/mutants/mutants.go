@@ -270,6 +270,16 @@ var mutants = []mutant{
 		[]string{"TestNoCellExpiresByAHearingThatNoStorageNodeHas"},
 	},
 	{
+		"hide a pause from the roll call", "internal/base/clock/follower.go",
+		"its.Aged = its.Run - missed", "its.Aged = its.Run - 0*missed",
+		[]string{"TestARollCallShortensNoLifeOfAPausedServersCell"},
+	},
+	{
+		"let a roll call speak for later run counts", "internal/base/clock/rollcall.go",
+		"r.lessMargin(c.Run)", "r.lessMargin(r.Run)",
+		[]string{"TestARollCallShortensNoLifeOfAPausedServersCell"},
+	},
+	{
 		"forget a server's silence", "internal/base/clock/record.go",
 		"s.Kind == Pause && s.until() >= start", "false",
 		[]string{"TestAShortPauseOfAServerShortensNoCellsLife"},
