@@ -276,6 +276,8 @@ func (s *server) carryOut(ctx context.Context, in *incarnation, order *control.O
 		return release(ctx, in, tg, order)
 	case order.Verb == control.Split && len(tablets) == 1:
 		return all(tg.Split(ctx, tablets[0], order.Keys))
+	case order.Verb == control.Vacate && len(tablets) == 1:
+		return all(tg.Vacate(ctx, tablets[0]))
 	case order.Verb == control.Merge && len(tablets) == 2:
 		return all(tg.Merge(tablets[0], tablets[1]))
 	}

@@ -13,9 +13,45 @@ func TestBugADeletedRowsKeyStaysInTheCatalog(t *testing.T) {
 	requireDeletedKeyToGo(t, t.Errorf, func(v *versions, _ []byte) error { return v.admin.Flush(v.within(serviceLimit), versionsTable) })
 }
 
-// What is left of B92. A tablet begins at the row.
+// B92. A tablet begins at the row.
 func TestBugADeletedRowsKeyStaysAsATabletsStart(t *testing.T) {
-	requireDeletedKeyToGo(t, testkit.KnownBug(t, 92), func(v *versions, key []byte) error { return v.admin.Split(v.within(serviceLimit), versionsTable, key) })
+	requireDeletedKeyToGo(t, t.Errorf, func(v *versions, key []byte) error { return v.admin.Split(v.within(serviceLimit), versionsTable, key) })
+}
+
+// B92. The tablet has other rows, and another server than its neighbour.
+func TestOnlyACutAtADeletedRowIsMoved(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		ctx := st.within(serviceLimit)
+		for _, row := range []string{"a", "bob", "carol", "dave"} {
+			st.put(row, row)
+		}
+		for _, cut := range []string{"bob", "dave", "future"} {
+			st.must(st.admin.Split(ctx, notes, []byte(cut)))
+		}
+		st.must(st.admin.Move(ctx, notes, []byte("bob"), st.receiver.Name))
+		st.must(st.admin.Table(notes).Delete(ctx, []byte("bob")))
+		st.must(st.admin.Compact(ctx, notes))
+		time.Sleep(20 * time.Second)
+		tablets, err := st.admin.Tablets(st.within(serviceLimit), notes)
+		st.must(err)
+		cuts := ""
+		for _, tablet := range tablets {
+			cuts += string(tablet.Start) + " "
+		}
+		testkit.Equal(t, "the cuts", cuts, " c dave future m ")
+		for _, row := range []string{"a", "carol", "dave"} {
+			st.expect(row, row)
+		}
+	})
+}
+
+func TestBugADeletedRowsKeyStaysInACutThatIsOlderThanTheRow(t *testing.T) {
+	requireDeletedKeyToGo(t, testkit.KnownBug(t, 545), func(v *versions, key []byte) error {
+		ctx, table := v.within(serviceLimit), v.admin.Table(versionsTable)
+		v.must(table.Delete(ctx, key))
+		v.must(v.admin.Split(ctx, versionsTable, key))
+		return table.Put(ctx, key, "f", nil, nil)
+	})
 }
 
 func requireDeletedKeyToGo(t *testing.T, stays testkit.Errorf, beforeDelete func(v *versions, key []byte) error) {

@@ -155,6 +155,7 @@ const (
 	Split                // Cut one tablet at Order.Keys.
 	Merge                // Join two adjacent tablets.
 	Cancel               // Raise the epoch and record Order.Ticket, as DropRows does, but delete nothing.
+	Vacate               // If one tablet begins at a deleted row, cut off its keys that have no rows, for the caller to merge leftwards. Done says that it does.
 )
 
 // Order applies to a tablet only if the server has it with just that range and

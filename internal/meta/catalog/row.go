@@ -50,6 +50,8 @@ type Row struct {
 	// Clock is at least every timestamp that a server has chosen for a cell of Contents.
 	Clock    int64           `cbor:"9,keyasint,omitempty"`
 	Contents tablet.Contents `cbor:"10,keyasint"`
+	// CutAtRow says that the tablet's start was the key of a row when the table was cut there.
+	CutAtRow bool `cbor:"16,keyasint,omitempty" json:",omitzero"`
 }
 
 // Replay says which log may hold writes that are in no file. There is never

@@ -29,6 +29,7 @@ func (tg *Group) Split(ctx context.Context, at wire.Location, cuts [][]byte) (bo
 			return false, err
 		}
 	}
+	atRow := tg.areRows(ctx, at.Table, cuts)
 	batch, _ := tg.lockAll([]wire.Location{at})
 	defer unlock(batch)
 	if len(batch) == 0 {
@@ -47,6 +48,9 @@ func (tg *Group) Split(ctx context.Context, at wire.Location, cuts [][]byte) (bo
 		}
 		row := parent.Next
 		row.Range, row.Epoch, row.Contents = r, row.Epoch+1, contents[i]
+		if i > 0 {
+			row.CutAtRow = atRow[i-1]
+		}
 		rows[i] = &row
 	}
 	if applied, err := tg.reshape(batch, rows); !applied {

@@ -1,0 +1,66 @@
+package tables
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
+)
+
+// moveCutsOffDeletedRows sees that no tablet begins at the key of a row that is gone. Only keys that have no rows change their tablet.
+func (t *Manager) moveCutsOffDeletedRows(table schema.Table) (failure error) {
+	if t.Version() < registry.Safeguards {
+		return nil
+	}
+	listing, cancel := context.WithTimeout(t.Ctx, catalogTimeout)
+	defer cancel()
+	rows, err := t.Catalog.Rows(listing, table.ID, keys.Range{}, catalog.Skip{Bodies: true})
+	if err != nil {
+		return err
+	}
+	moved := false
+	for i := 1; i < len(rows) && t.Ctx.Err() == nil; i++ {
+		ctx, cancel := context.WithTimeout(t.Ctx, catalogTimeout)
+		staying, err := t.serverMgr.Order(ctx, rows[i:i+1], control.Order{Verb: control.Vacate})
+		if len(staying) == 0 {
+			moved, err = true, t.mergeAtEnd(ctx, table, rows[i-1].Range)
+		}
+		if cancel(); errors.Is(err, context.DeadlineExceeded) {
+			return err
+		} else if err != nil {
+			failure = err
+		}
+	}
+	if moved { // The servers log their tablets' rows.
+		return errors.Join(failure, t.expireLogs(t.Ctx))
+	}
+	return failure
+}
+
+// mergeAtEnd joins the tablets that meet at the end of a range.
+func (t *Manager) mergeAtEnd(ctx context.Context, table schema.Table, before keys.Range) error {
+	for retry := new(backoff.Backoff); ; {
+		rows, err := t.Catalog.Rows(ctx, table.ID, before, catalog.Skip{})
+		if err != nil || len(rows) == 0 || !bytes.Equal(rows[len(rows)-1].Range.End, before.End) {
+			return err
+		}
+		now, err := t.meant(ctx, table.Name, table.ID)
+		if err != nil {
+			return err
+		}
+		done, err := t.assigner.Join(ctx, now.Table, rows[len(rows)-1], "a tablet began at a deleted row")
+		if done || errs.KindOf(err).Final() {
+			return err
+		}
+		if ended := retry.Wait(ctx); ended != nil {
+			return errors.Join(ended, err)
+		}
+	}
+}
