@@ -829,6 +829,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2424](2424-b424-a-master-was-removed-unasked.md) B424: `remove-master` did not ask whether nodes knew another master
 - [2198](2198-b198-a-lost-offsite-log-can-be-given-up.md) B198: a lost object of off-site log could not be given up
 - [2087](2087-b87-turns-by-token.md) B87: a token's slow filters kept others from very large rows
+- [2092](2092-b92-a-tablet-began-at-a-deleted-row.md) B92: a deleted row's key stayed as a tablet's start
 - [2123](2123-b123-a-cancelled-call-over-a-slow-link.md) B123: over a very slow link, a cancelled call returns late
 - [2125](2125-b125-a-distant-writer-holds-up-a-row.md) B125: a distant writer of a busy row holds up its other writers
 - [2435](2435-b435-cancelled-calls-with-long-headers.md) B435: a flood of cancelled calls could still hold up a connection's writes
@@ -929,3 +930,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2193](2193-b193-a-silent-relay-and-deputy.md) B193: a silent relay with a silent deputy stalled wide writes
 - [2176](2176-b176-the-wait-for-a-leader-counted-as-outage.md) B176: the wait for a leader counted as part of a power cut
 - [2520](2520-b520-a-failover-after-a-power-cut-delayed-expiry.md) B520: a failover just after a power cut delayed its last cells
+- [2545](2545-b545-a-deleted-key-in-an-unmarked-cut.md) B545: a deleted key stays in a cut that has no mark
+- [2546](2546-b546-a-slow-flush-of-the-catalog.md) B546: one slow flush of the catalog makes a trim begin again

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -23,6 +24,17 @@ func TestALargeCatalogIsFlushedButAFrozenServerIsNotWaitedFor(t *testing.T) {
 		}
 		if began, err := time.Now(), taking(time.Hour); err == nil || time.Since(began) > flushCatalogTimeout {
 			t.Errorf("with frozen servers, it ended after %v with %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestBugOneSlowTabletOfTheCatalogFailsTheFlushOfAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		err := flushEach(t.Context(), []wire.Location{{Epoch: 1}, {Epoch: 15}}, func(ctx context.Context, root wire.Location) error {
+			return backoff.Sleep(ctx, time.Duration(root.Epoch)*time.Second)
+		})
+		if err != nil {
+			testkit.KnownBug(t, 546)("a flush of 15 s ended with %v", err)
 		}
 	})
 }
