@@ -24,6 +24,7 @@ Waiting only if the third copy is shorter would miss this case, and would wait b
 Tests that destroy a disk at a power cut required service with no person. They now have one, who runs `tern forget-disk` only once the status says that a recovery waits for that disk:
 `sim.TestAPowerCutAtEachMessageOfACarriedWriteLosesNothing`, `TestAPowerCutAtEachStepOfAJournalLosesNoWrite`, `TestALateReplayLeavesNoLogInDoubt`, `TestAFewFailedReadsOfAJournalLeaveNoLogInDoubt` and `TestEveryOffsitePointRestores`;
 the rig of the accidents, where `TestStoreOld` and `TestMachineOldAndStoreEmpty` need it; and `tern bench chaos`. The person of B330's tests acts in this case too.
+`e2e.TestLogInDoubtIsNeverGuessedAt` gives the disk up once the third node is back.
 
 ## Cost
 

@@ -161,6 +161,12 @@ func logInDoubt(t *testing.T, snapshot bool) {
 		t.Fatal("rows were served that no node within reach has")
 	}
 	r.restart("store-3")
+	r.await("store-1's own disk is given up", func() error { // B460. Only that could show that store-3 has undone nothing.
+		if err := r.client.ForgetDisk(r.ctx, "store-1"); !errors.Is(err, api.ErrPrecondition) || snapshot {
+			return err
+		}
+		return nil // The copy may be confirmed already.
+	})
 	r.verify()
 	r.awaitSound()
 }
