@@ -111,7 +111,7 @@ func run(ctx context.Context, c Config, role func(context.Context, *node) error)
 
 // runOnce opens what all roles share, calls role, and closes everything.
 func runOnce(ctx context.Context, c Config, role func(context.Context, *node) error) error {
-	ctx, stop := context.WithCancelCause(ctx)
+	ctx, stop := context.WithCancelCause(backoff.WithLog(ctx, c.Log))
 	defer stop(nil)
 	n := &node{Config: c, metrics: prometheus.NewRegistry(), stop: stop}
 	if err := n.openCerts(); err != nil {
@@ -165,7 +165,7 @@ func (n *node) close() {
 
 // background runs f until the node closes or stop is called, which then waits for it.
 func (n *node) background(f func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(backoff.WithLog(context.Background(), n.Log))
 	done := make(chan struct{})
 	go func() {
 		defer close(done)

@@ -3,6 +3,7 @@ package backoff
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -17,7 +18,16 @@ const (
 	// returns soon after a short outage and does not hammer a long one.
 	fraction = 4
 	longest  = 500 * time.Millisecond
+	// quietFor is as long as a recovery may take.
+	quietFor = time.Minute
 )
+
+type logKey struct{}
+
+// WithLog has the loops under a context report an error that lasts, unless it is of a kind that waiting cures. They do so ever less often.
+func WithLog(ctx context.Context, log *slog.Logger) context.Context {
+	return context.WithValue(ctx, logKey{}, log)
+}
 
 // Backoff is the state of one series of attempts. The zero value is ready.
 type Backoff struct{ waited time.Duration }
@@ -53,9 +63,14 @@ func Insist(ctx context.Context, try func() error) error {
 // While is Until, for as long as try's errors are worth another attempt.
 func While(ctx context.Context, worthAnother func(error) bool, try func() error) error {
 	var b Backoff
-	for {
-		if err := try(); err == nil || !worthAnother(err) || b.Wait(ctx) != nil {
+	for began, quiet := time.Now(), quietFor; ; {
+		err := try()
+		if err == nil || !worthAnother(err) || b.Wait(ctx) != nil {
 			return err
+		}
+		if log, ok := ctx.Value(logKey{}).(*slog.Logger); ok && time.Since(began) > quiet && !errs.KindOf(err).Retryable() {
+			log.Warn("something keeps failing, and is still being tried", "for", time.Since(began).Round(time.Second), "error", err)
+			quiet = 2 * time.Since(began)
 		}
 	}
 }
