@@ -933,3 +933,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2545](2545-b545-a-deleted-key-in-an-unmarked-cut.md) B545: a deleted key stays in a cut that has no mark
 - [2546](2546-b546-a-slow-flush-of-the-catalog.md) B546: one slow flush of the catalog makes a trim begin again
 - [2542](2542-b542-endless-retries-logged-nothing.md) B542: endless retries logged nothing
+- [2543](2543-b543-only-a-direct-rise-barred-old-masters.md) B543: only a direct rise from version 3 barred its masters

@@ -52,7 +52,7 @@ func (t *Term) RaiseVersion(ctx context.Context, to Version) error {
 	if c.Format < Oldest {
 		ops = append(ops, barEarlierMasters())
 	}
-	if c.Format <= Oldest && to >= Safeguards { // A master of Oldest may be paused, unseen, and looks at the version only in a new timeline.
+	if to >= Safeguards { // A master of Oldest may be paused, unseen, and looks at the version only in a new timeline.
 		ops = append(ops, put(keyspace.BarKey, Leader{Name: "a master of a later version", Version: to}))
 	}
 	return t.commit(ctx, []kv.Unchanged{{Key: keyspace.ClusterKey, Revision: revision}}, ops...)

@@ -31,3 +31,17 @@ func TestTheFirstTimelineRaisesTheVersionAndDeposesAnEarlierLeader(t *testing.T)
 		}
 	}
 }
+
+// B543.
+func TestBugOnlyADirectRiseBarsEarlierMasters(t *testing.T) {
+	for version := FirstVersion; version < Safeguards; version++ {
+		ctx, store := t.Context(), memkv.New()
+		lease, term := lead(ctx, New(store), "m")
+		must(store.Txn(ctx, nil, put(keyspace.ClusterKey, cluster{ID: "x", Format: version})))
+		testkit.Check(t, term.RaiseVersion(ctx, Safeguards))
+		lease.Release()
+		if leaders, _, err := store.List(ctx, keyspace.LeaderKey); err != nil || len(leaders) == 0 {
+			t.Errorf("after a rise from version %d, a master of version 3 finds the post free: %v", version, err)
+		}
+	}
+}
