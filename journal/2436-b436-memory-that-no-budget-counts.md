@@ -28,3 +28,4 @@ Scans were measured too: 64 of eight files held 541 MiB, nearly all of it read a
 A batch of over 1 KiB that has anything but everyday puts is walked once more before it is decoded. A cell of over 64 MiB that shrinks by less than half is stored as it is.
 Each read from storage changes one shared counter, and very many long scans at once make smaller reads. Not timed.
 The largest row still goes on top of the budgets, so the limit has been shown only for a server whose other budgets are not full.
+The figures are of resident memory, and no cgroup was tried. Under a data limit of 1,728 MiB (`prlimit`), which also counts address space that Go has given back, the server died in two of the test's three cases.

@@ -14,7 +14,7 @@ It asks for the rest, as a client does, and compares the whole with the model.
 
 ## Test
 
-`tablet.TestStoredBlocksAreSentDespiteLateRowsButNeverWithADeadCell`, and the other tests against the model.
+`tablet.TestStoredBlocksAreSentDespiteLateRowsButNeverWithADeadCell`, and the other tests against the model. With every answer cut short, it caught a planted bug that skips a row at the cut.
 
 ## Cost
 

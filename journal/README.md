@@ -934,3 +934,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2546](2546-b546-a-slow-flush-of-the-catalog.md) B546: one slow flush of the catalog makes a trim begin again
 - [2542](2542-b542-endless-retries-logged-nothing.md) B542: endless retries logged nothing
 - [2543](2543-b543-only-a-direct-rise-barred-old-masters.md) B543: only a direct rise from version 3 barred its masters
+- [2547](2547-b547-files-while-the-bucket-hangs.md) B547: reads touched many files while the off-site bucket hung
