@@ -13,6 +13,7 @@ Only the vote itself could settle a timeline.
 A vote that late consent could settle is kept as a ballot. A storage node adds its vote before it enters the timeline, and the same rule is applied again. The result has a key of its own, since stamps are conditional on the history's.
 
 **Given up:** if most storage nodes have restarted too, a client sees just what it would see of images of all disks, whose original may have gone on with its writes. It must refuse both. `sim.TestBugAClientStaysOutIfAllStorageNodesHaveRestartedToo` is the expected failure.
+A second reader tried the nodes' addresses and the client's own last write as evidence. Images can start at the same addresses, and can lack another client's write that this one has read.
 
 ## Test
 

@@ -13,6 +13,8 @@ Version 1, under fast clocks, deleted a file with a cell's new value, and kept a
 None is possible without a loss. In one history "old" is written, and in another "new" then replaces it and its file is deleted as expired. Version 1 leaves the same files in both, and no record of which keys the deleted one had.
 In the first, "old" is an acknowledged cell within its age limit, and must be kept. So whatever keeps it returns it in the second. The upgrade waits, and says so, before a person chooses.
 
+A second reader tried gaps in the files' numbers as evidence. A gap shows that a file went, but a third history, whose deleted file had other keys, leaves the same gap, and there "old" must be kept.
+
 ## Test
 
 `sim.TestBugAConfirmedUpgradeBringsBackAnOverwrittenValue`, which is expected to fail.

@@ -97,3 +97,6 @@ One that rejoins all the same has now first told the others of its run. By the c
 
 A second review only read the rule of 20,000 entries. Its test does not need it: `TestBugAMemberThatIsFarBehindGivesUpItsVote` passes without it, since the others still have the entry in their files.
 etcd keeps more entries than that if they are made while it sends one snapshot. A member that returned just then, with a forked log of the same terms, would not be compared.
+
+A later reader weighed the vote that `TestBugAMemberThatMustCatchUpHasNoVoteMeanwhile` asks for. It would be safe, but etcd's Raft votes by its own log alone, so it takes a fork of that library or a forged log.
+Nor would it cover a quorum that ends just before the others' write. It was not built.

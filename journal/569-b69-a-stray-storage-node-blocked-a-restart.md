@@ -45,3 +45,5 @@ Take a node N with a stamp S of the timeline T, and records that end T before S 
 N got the same calls in both. In the first, the server may also have appended the same records to it, and neither N nor the records can show that the other node never had them.
 The masters and the other nodes have the same disks in both, and only clocks could show the order of the events (rule 2). In the first the restart should go on. In the second it would go on denying acknowledged writes, which only N has.
 So the restart waits, names the node, and a person decides.
+
+A later reader tried letting the restart go on, since the cluster was already serving without N. In the second history that prolongs wrong answers which the wait ends, so the verdict stands.
