@@ -407,7 +407,7 @@ func TestBugAFailoverJustAfterAPowerCutDelaysItsLastCells(t *testing.T) {
 		time.Sleep(outage)
 		restore()
 		for now := (registry.Watermark{}); now.Offset() == 0 && time.Since(written) < time.Minute; time.Sleep(5 * time.Millisecond) {
-			now, _ = v.registry.Watermark(v.ctx)
+			now, _ = registry.New(v.Store()).Watermark(v.ctx)
 		}
 		restart := st.killMasters()
 		time.Sleep(15 * time.Second)
