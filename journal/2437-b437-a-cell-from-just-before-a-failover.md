@@ -30,7 +30,7 @@ While a server is silent the argument above holds, and later timestamps wait for
 ## Test
 
 `sim.TestBugACellFromJustBeforeAFailoverWaitsForALeader` was the expected failure. `sim.TestARollCallShortensNoLifeOfAPausedServersCell`, `clock.TestNoCellReturnsThatExpiredByARollCall` and `registry.TestNoCopyTakesAwayARollCall` guard the other side.
-The nine tests of [994](994-record-of-the-tests-of-vouching.md) have their first timestamps again (K79), and the oracle's failover excuses nothing but a move that is put off.
+Seven of the nine tests of [994](994-record-of-the-tests-of-vouching.md) have their first timestamps again (K79), and the oracle's failover excuses nothing but a move that is put off.
 `sim.TestACellThatIsStampedWithNoLeaderExpiresUnderTheNext` required the bug. It now requires the same with the roll call's messages lost.
 
 ## Cost

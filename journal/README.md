@@ -936,3 +936,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2543](2543-b543-only-a-direct-rise-barred-old-masters.md) B543: only a direct rise from version 3 barred its masters
 - [2547](2547-b547-files-while-the-bucket-hangs.md) B547: reads touched many files while the off-site bucket hung
 - [2544](2544-b544-writes-are-slow-after-the-clocks-go-back.md) B544: writes with the server's time are slow after the clocks go back (K62)
+- [2562](2562-b562-a-due-cell-is-returned-as-the-quorum-returns.md) B562: a due cell is returned as etcd's quorum returns
