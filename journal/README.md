@@ -937,3 +937,9 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2547](2547-b547-files-while-the-bucket-hangs.md) B547: reads touched many files while the off-site bucket hung
 - [2544](2544-b544-writes-are-slow-after-the-clocks-go-back.md) B544: writes with the server's time are slow after the clocks go back (K62)
 - [2562](2562-b562-a-due-cell-is-returned-as-the-quorum-returns.md) B562: a due cell is returned as etcd's quorum returns
+- [2535](2535-b535-old-stalls-shielded-another-server.md) B535: a server whose stalls were over kept another from being fenced
+- [2536](2536-b536-a-slow-server-keeps-its-tablets.md) B536: a server that is merely slow keeps its tablets
+- [2537](2537-b537-an-unaccepted-connection-at-a-stop.md) B537: a write on a connection that a stopping server never accepted is unknown
+- [2538](2538-b538-a-distant-server-was-called-not-served.md) B538: the status called a distant server's tablets not served
+- [2539](2539-b539-a-shunned-server-was-fenced-again.md) B539: a shunned server was fenced again every 20 s
+- [2540](2540-b540-queued-flushes-starved-a-handover.md) B540: queued flushes held up a stopping server's handover

@@ -111,7 +111,7 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 func (l *leader) addServers(s *wire.Status) {
 	roots := l.Catalog.Roots()
 	for _, root := range roots {
-		if m := l.serverMgr.Find(root.Owner.Incarnation); m == nil || !m.Answering() {
+		if m := l.serverMgr.Find(root.Owner.Incarnation); m == nil || m.Silent() {
 			s.Unserved++
 		}
 	}
@@ -119,7 +119,7 @@ func (l *leader) addServers(s *wire.Status) {
 	s.Unserved += max(s.Tablets, l.assigner.Opening())
 	for _, m := range l.serverMgr.All() {
 		s.Tablets += m.DataTablets()
-		if !m.Answering() && m.Via() == nil {
+		if m.Silent() && m.Via() == nil {
 			s.Unserved += m.DataTablets()
 		}
 		if report := m.Report(); report != nil {

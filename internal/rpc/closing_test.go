@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // B130: what callers hear of a node that stops. A goodbye must never stand for a call whose handler has begun.
@@ -94,5 +95,28 @@ func TestACallThatCrossesAGoodbyeIsRefused(t *testing.T) {
 	}
 	if !errs.Is(err, errs.Unreachable) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestBugACallThatAStoppingNodeNeverAcceptedIsUnknown(t *testing.T) {
+	listener, err := new(TCP).Listen(testkit.Addr(t))
+	testkit.Check(t, err)
+	pool := NewPool(new(TCP))
+	defer pool.Close()
+	sent := make(chan struct{})
+	go func() {
+		defer listener.Close()
+		select {
+		case <-sent:
+		case <-time.After(10 * time.Second): // A caller may wait to be accepted.
+		}
+	}()
+	call, err := pool.open(t.Context(), listener.Addr().String(), string(echo), &[]byte{1})
+	if close(sent); err == nil {
+		defer call.Close()
+		_, err = call.Recv()
+	}
+	if !errs.Is(err, errs.Unreachable) {
+		testkit.KnownBug(t, 537)("the call ended with %v", err)
 	}
 }

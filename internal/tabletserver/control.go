@@ -120,8 +120,10 @@ func handle[Request, Reply any](s *server, calls *rpc.Server, method rpc.Method[
 
 func (s *server) report(ctx context.Context, in *incarnation, request *control.PollRequest) (*control.Report, error) {
 	s.polled.Store(new(time.Now()))
-	if err := in.admission.admit(ctx); err != nil { // Now, so that no tablet has to wait for it.
-		return nil, err
+	if !request.Shunned {
+		if err := in.admission.admit(ctx); err != nil { // Now, so that no tablet has to wait for it.
+			return nil, err
+		}
 	}
 	s.time.Observe(request.Time)
 	s.quotas.Obey(request.Quotas)

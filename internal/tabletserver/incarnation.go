@@ -150,6 +150,7 @@ func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGro
 	c := tabletgroup.Config{
 		Owner:         in.owner,
 		Leased:        lease.Held,
+		Leaving:       s.leaving.Load,
 		Late:          s.late,
 		Closed:        s.closedFamilies(in),
 		NeedsFlush:    s.quotas.NeedsFlush,

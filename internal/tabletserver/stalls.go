@@ -37,7 +37,12 @@ const (
 	unsteady            // It has stood still for a quarter of stallWindow.
 	stalling            // For half of that, in leastStalls spells or more.
 	settling            // It was stalling, and has ever since stood still for a tenth of steadyWindow.
+	calmed              // The same, but it is not unsteady now.
 )
+
+func (s steadiness) record() registry.Unsteady {
+	return registry.Unsteady{Stalling: s == stalling, Settling: s > stalling, Calm: s == calmed}
+}
 
 type stall struct {
 	ended  time.Time
@@ -81,8 +86,10 @@ func (m *stallMeter) observe(now time.Time, overslept time.Duration) {
 	switch was := m.verdict(); {
 	case count >= leastStalls && recent >= stallWindow/2:
 		verdict = stalling
-	case (was == stalling || was == settling) && all >= steadyWindow/10:
-		verdict = settling
+	case was >= stalling && all >= steadyWindow/10:
+		if verdict = settling; recent < stallWindow/4 {
+			verdict = calmed
+		}
 	case recent >= stallWindow/4:
 		verdict = unsteady
 	}
@@ -109,7 +116,7 @@ func (s *server) declareStalls(ctx context.Context, joined registry.Server) {
 				if declared = s.stalls.verdict(); declared == steady {
 					return s.Registry.DeclareSteady(ctx, joined)
 				}
-				return s.Registry.DeclareUnsteady(ctx, joined, registry.Unsteady{Stalling: declared == stalling, Settling: declared == settling})
+				return s.Registry.DeclareUnsteady(ctx, joined, declared.record())
 			})
 		}
 		select {

@@ -56,3 +56,19 @@ func TestNoServerIsLeftStallingAloneAfterASharedStall(t *testing.T) {
 		}
 	}
 }
+
+// B535.
+func TestASettlingServerSaysWhenItsStallsAreOver(t *testing.T) {
+	var m stallMeter
+	now := time.Now()
+	for range 10 {
+		now = now.Add(2700 * time.Millisecond)
+		m.observe(now, 2*time.Second)
+	}
+	for _, after := range []time.Duration{stallWindow / 2, stallWindow, steadyWindow / 2} {
+		m.observe(now.Add(after), 0)
+		if got := m.verdict().record(); !got.Settling || got.Calm != (after >= stallWindow) {
+			t.Errorf("%v after its last stall it says %+v", after, got)
+		}
+	}
+}

@@ -94,6 +94,8 @@ type PollRequest struct {
 	// MoreOffers is how many tablets to offer beyond the usual few. It is zero
 	// unless the server is giving tablets away.
 	MoreOffers int `cbor:",omitempty"`
+	// Shunned says that the server is cut off, and will get no tablets. So it may still declare itself unused.
+	Shunned bool `cbor:",omitempty"`
 	// Quotas is nil until the master has heard from the servers.
 	Quotas *quota.Ruling `cbor:",omitempty"`
 }

@@ -50,7 +50,11 @@ func Watch(servers *servermgr.Manager, self string) (blind bool) {
 	var missedFor map[ids.Incarnation]int // For how many rounds in a row the leader has missed each server.
 	for suspicions, blindRounds := map[string]suspicion{}, 0; backoff.Sleep(servers.Ctx, reachEvery) == nil; {
 		members := servers.All()
+		unpolled := slices.DeleteFunc(slices.Clone(members), (*servermgr.Member).Answering)
 		last = callAround(servers, members, last)
+		for _, m := range members {
+			m.Distant.Store(slices.Contains(unpolled, m) && last.reachedByMost(m.Incarnation))
+		}
 		verdicts, before, shunned := last.judge(), suspicions, map[string]string{}
 		suspicions = map[string]suspicion{}
 		for _, m := range members {

@@ -107,6 +107,20 @@ func (r round) missedByMost(ignored map[ids.Incarnation]string) map[ids.Incarnat
 	return lost
 }
 
+// reachedByMost goes by the other servers' calls. The leader's takes longer, since it waits for the server's own.
+func (r round) reachedByMost(id ids.Incarnation) bool {
+	lead := 0
+	for s, missed := range r.missed {
+		if s.to != id || s.from == theMaster {
+			continue
+		}
+		if lead++; missed {
+			lead -= 2
+		}
+	}
+	return lead > 0
+}
+
 // blind reports whether the leader misses nodes without which it can recover no server.
 func (r round) blind(cutOff map[ids.Incarnation]string) bool {
 	silent := 0

@@ -43,6 +43,9 @@ type Member struct {
 	heard     atomic.Pointer[time.Time]      // When a poll last did, or else when the member was first seen.
 	route     atomic.Pointer[route]          // Never nil.
 
+	// Distant says that it was not Answering when the last round of probes began, and yet answered most of those.
+	Distant atomic.Bool
+
 	Incoming   atomic.Int64 // Tablets that are being given to it.
 	MoreOffers atomic.Int64 // For the next poll.
 }
@@ -52,6 +55,9 @@ func (m *Member) Report() *control.Report { return m.report.Load() }
 
 // Answering reports whether the last poll got through.
 func (m *Member) Answering() bool { return m.answering.Load() }
+
+// Silent reports whether clients probably get no answer from it either.
+func (m *Member) Silent() bool { return !m.Answering() && !m.Distant.Load() }
 
 // DataTablets counts those of its latest report, the catalog's aside.
 func (m *Member) DataTablets() int {
@@ -301,7 +307,7 @@ func (sm *Manager) Poll(m *Member, hold time.Duration) error {
 	}
 	report, err := control.Poll.Call(ctx, sm.Pool, m.Addr, &control.For[control.PollRequest]{Incarnation: m.Incarnation, Request: control.PollRequest{
 		Settings: *sm.Settings.Load(), MeanLoad: float64(sm.MeanLoad.Load()), Hold: hold, MoreOffers: int(m.MoreOffers.Load()),
-		Time: now, Version: sm.Version(), Quotas: sm.quotas.Load(),
+		Time: now, Version: sm.Version(), Quotas: sm.quotas.Load(), Shunned: sm.whyShunned(m) != "",
 	}})
 	if err != nil {
 		m.answering.Store(false)

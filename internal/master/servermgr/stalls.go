@@ -20,6 +20,16 @@ func isSharedStall(unsteady, servers int) bool {
 	return unsteady >= servers || unsteady > max(1, servers/serversPerStalling)
 }
 
+// unsteadyNow leaves out those whose stalls are over. They share no cause with one that stalls now.
+func unsteadyNow(all []registry.Unsteady) (n int) {
+	for _, u := range all {
+		if !u.Calm {
+			n++
+		}
+	}
+	return n
+}
+
 // stalling reports whether a member is to have no tablets.
 func (sm *Manager) stalling(m *Member) bool {
 	mirror := sm.unsteady.Load()
@@ -30,7 +40,7 @@ func (sm *Manager) stalling(m *Member) bool {
 	i, found := slices.BinarySearchFunc(unsteady, m.Incarnation, func(u registry.Unsteady, id ids.Incarnation) int {
 		return cmp.Compare(u.Incarnation, id)
 	})
-	return found && mustBeEmpty(unsteady[i], m.hasTablets(), isSharedStall(len(unsteady), len(sm.All())))
+	return found && mustBeEmpty(unsteady[i], m.hasTablets(), isSharedStall(unsteadyNow(unsteady), len(sm.All())))
 }
 
 // mustBeEmpty takes no tablets from a server that is settling. After a shared stall, one is always the last to be steady.
@@ -55,7 +65,7 @@ func (sm *Manager) fenceStalling(ctx context.Context) error {
 		}
 		sm.unsteady.Store(mirror)
 	}
-	if isSharedStall(len(sm.unsteady.Load().All()), len(sm.All())) {
+	if isSharedStall(unsteadyNow(sm.unsteady.Load().All()), len(sm.All())) {
 		return nil
 	}
 	for _, m := range sm.All() {

@@ -24,3 +24,12 @@ func TestASettlingServerKeepsItsTabletsOrStaysEmpty(t *testing.T) {
 		}
 	}
 }
+
+// B535.
+func TestStallsThatAreOverShieldNoOtherServer(t *testing.T) {
+	for _, over := range []bool{false, true} {
+		if shared := isSharedStall(unsteadyNow([]registry.Unsteady{{Stalling: true}, {Settling: true, Calm: over}}), 5); shared == over {
+			t.Errorf("the other's stalls are over: %v; the cause counts as shared: %v", over, shared)
+		}
+	}
+}

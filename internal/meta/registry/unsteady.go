@@ -13,6 +13,7 @@ type Unsteady struct {
 	Incarnation ids.Incarnation
 	Stalling    bool // It has done so often enough to lose its tablets.
 	Settling    bool `json:",omitzero"` // It was Stalling a short while ago. It keeps its tablets, but gets none if it has none.
+	Calm        bool `json:",omitzero"` // It is Settling, and would otherwise count as steady.
 }
 
 // DeclareUnsteady records that a server is. It fails if the server has lost its lease.

@@ -63,6 +63,7 @@ import (
 type Config struct {
 	Owner   wire.Owner
 	Leased  func() bool // Whether the owner's lease holds.
+	Leaving func() bool // Whether it is stopping.
 	Late    *late.Guard
 	Log     *wal.Writer
 	Creator *files.Creator

@@ -61,6 +61,9 @@ func (tg *Group) Unflushed(request *wire.UnflushedRequest) (tablets []wire.Locat
 // Flush writes the tablets' memtables to files.
 func (tg *Group) Flush(ctx context.Context, tablets []wire.Location) ([]int, error) {
 	return tg.each(ctx, tablets, func(batch []*tabletState) error {
+		if !tg.System && tg.Leaving() { // The handover waits for the same locks, and flushes too.
+			return errs.New(errs.NotServing, "%s is stopping", tg.Owner.Name)
+		}
 		return tg.maintenance.FlushUnlessDeep(stored(batch))
 	})
 }
