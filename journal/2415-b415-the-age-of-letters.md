@@ -10,12 +10,13 @@ The bridge compared whole rules, though a letter has one version. A table that e
 
 ## Fix
 
-Only the life of a single version counts. In a default table with no age limit, the bridge deletes the letters of expired readings itself. To set a limit would delete bad messages that nobody has replayed yet.
+Only the life of a single version counts. In a table with no age limit, the bridge deletes the letters of expired readings itself. To set a limit would delete bad messages that nobody has replayed yet.
+At first that was only for the default table. A reason now names its family and table, so each bridge sweeps its own letters in any.
 
 ## Test
 
-`ingest.TestBugLettersFollowALongerAgeLimitThatComesWithOneOnVersions` and `ingest.TestBugExpiredReadingsLeaveATableOfLettersThatHasNoAgeLimit`.
+`ingest.TestBugLettersFollowALongerAgeLimitThatComesWithOneOnVersions` and `ingest.TestBugExpiredReadingsLeaveATableOfLettersThatHasNoAgeLimit`, and `ingest.TestBugExpiredReadingsLeaveASharedTableOfLettersEachByItsOwnLimit`.
 
 ## Cost
 
-A scan of such a table each hour, or each age limit if that is shorter. A token that may only write cannot find the letters, and a table of another name may have other tables' letters.
+A scan of such a table each hour, or each age limit if that is shorter. A token that may only write cannot find the letters (B510). Those that 0.1.0 left in a table of another name stay.

@@ -10,13 +10,13 @@ Only a session with the same address and overlapping filters was taken for the b
 
 ## Fix
 
-Either is now enough, with the same mapping.
-A change of both filters and key cannot be refused: it is the very same two commands as in `ingest.TestMQTTBridgesNeedNotAgree`, where both bridges are meant to stay. The queue waits at the broker, and the warning names its session.
+A bridge without `--client-id` begins no session while any other of the table has no bridge, apart from the other shares of its `--share`. The conditions on mapping, address and filters are gone.
+A first fix had only loosened them, since a change of both filters and key looks just like a further bridge. But that is a reason to ask, and the refusal names the `--client-id` for either meaning.
 
 ## Test
 
-`ingest.TestBugWhollyOtherTopicsLeaveNoQueueBehind`.
+`ingest.TestBugWhollyOtherTopicsLeaveNoQueueBehind`. The second bridge of `ingest.TestMQTTBridgesNeedNotAgree` now has a `--client-id`.
 
 ## Cost
 
-A further bridge's first start takes 4 s, and needs a `--client-id` if another is stopped.
+A further bridge's first start takes up to 4 s, and needs a `--client-id` if another is stopped.

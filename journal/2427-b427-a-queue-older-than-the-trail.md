@@ -12,7 +12,10 @@ The trail has 40 minutes of work, and knows a message only by its packet ID and 
 
 None yet. A longer trail only moves the limit, and is read whole at each connection: a week of 1,000 messages a second is 4.8 GB.
 At a broker that uses packet IDs again at once, none is possible: an old queue's draft and a draft that is sent anew are the same packet.
-The same holds for a new standby's first messages, where `ingest.TestANewStandbyWritesAValueThatReturns` has the other history.
+A gap in the packet IDs would show an old queue of any age. But nothing shows where that ends, so every later message would have to become a letter.
+
+A new standby wrote its very first messages though a peer had corrected them, in case they were new. That guess is deleted: they become letters, as later ones do, and if they are new the peer writes them.
+`ingest.TestANewStandbyWritesAValueThatReturns` asserted the guess. It is now `TestAValueThatReturnsToANewStandbyIsKeptUntilItsPeerWritesIt`, and `TestBugANewStandbysFirstMessagesUndoNoCorrection` has the other history.
 
 ## Test
 

@@ -24,15 +24,14 @@ At first the rule left out bad messages. An independent test of the fix replayed
 More letters that need `--overwrite`: for what is retained before a bridge returns to a broker that has lost its session, and at a second broker whose bridge has another name or the same address.
 A wider filter leaves letters where it dropped messages. A session that begins anew at a new address still looks like a namesake at another broker, and writes what is retained.
 
-## What is left
+## Three more cases
 
-The same test found three more cases. The first two came with this fix. No cure has been tried.
+The same test found these. The first two came with this fix.
 
-Let a bridge write retained readings under `fleet/+`, and delete them. Restart its session with `fleet/#`, and with `{device:text}` for `{device}`. All return.
-`historyFor` goes by the mapping's text, so it drops the session's earlier subscription though the rows are the same.
+- A wider filter with `{device:text}` for `{device}` put deleted readings back. The history went by the mapping's text, and now goes only by its family. So a bridge with a truly other key gets letters too.
+- So did a killed broker that returned without the newest filter. A retained message that follows the answer to a subscription is now only compared, unless that connection has changed the filters.
+  If a first subscription is cut off with more retained messages left than the broker sends at once, the rest become letters.
+- Bad retained messages came again in one run, and `--max-bad` ended the bridge. They no longer count.
 
-Let mosquitto save a session, add a filter, and delete the retained readings that it brings. Kill the broker and start it. All return.
-It has the session without that filter, and sends them again. The history still shows a first subscription, and the trail has other packet IDs.
-
-Let a bridge set aside 1,500 bad retained messages between good ones, and widen its filter. It exits with 1.
-They come again in one run, and `setAside` counts them towards `--max-bad`. Nothing is lost, and `--max-bad 0` turns the count off.
+The tests are `ingest.TestBugNoRetainedReadingReturnsWithARespeltKeyOrALostFilter` and `ingest.TestBugBadRetainedMessagesThatComeAgainEndNoBridgeAndChangeNoLetter`.
+A filter that is added at the very start at which the broker has lost another looks like two brokers at one address (B479, B492), and what is retained is written.

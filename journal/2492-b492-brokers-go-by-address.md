@@ -11,12 +11,15 @@ By reading, two brokers at one address also share a name's epoch. A new session 
 
 ## Fix
 
-None yet. The bridge gets the same packets from a further broker as from the old one by a new address. To compare only would make letters of every further broker's retained messages.
+A new address is another broker's only if the name's bridge at the old one is seen to run. Otherwise retained messages are only compared, and those that the table lacks become letters.
+
+Two brokers at one address stay open. A new epoch could inherit the notes of the one that it replaces, as a session that is resumed at a new address does. But far more often the broker has lost the session.
+Its old notes would then make it pass over new messages (B426), which is worse than to write one again.
 
 ## Test
 
-`ingest.TestBugANewSessionAtANewAddressPutsBackRetainedReadings`, which is expected to fail.
+`ingest.TestBugANewSessionAtANewAddressPutsBackRetainedReadings` and `ingest.TestAFurtherBrokersRetainedMessagesAreWrittenWhileTheNamesakeRuns`. `ingest.TestBugAStandbyLosesItsNotesToANamesakeAtTheSameAddress` is expected to fail.
 
 ## Cost
 
-None.
+The first start at a new address takes up to 4 s. A further broker's retained messages need a replay if another's bridge was down then.

@@ -943,3 +943,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2538](2538-b538-a-distant-server-was-called-not-served.md) B538: the status called a distant server's tablets not served
 - [2539](2539-b539-a-shunned-server-was-fenced-again.md) B539: a shunned server was fenced again every 20 s
 - [2540](2540-b540-queued-flushes-starved-a-handover.md) B540: queued flushes held up a stopping server's handover
+- [2506](2506-b506-a-failover-strands-an-mqtt-queue.md) B506: a failover stranded an MQTT queue
+- [2507](2507-b507-a-repeat-rewrites-its-letter.md) B507: a retained message that came again rewrote its letter
+- [2508](2508-b508-a-failed-replay-clears-the-mark.md) B508: a failed replay cleared a letter's mark
+- [2510](2510-b510-unread-letters-outlive-the-limit.md) B510: letters that a bridge may not read outlive the age limit

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,12 +111,56 @@ func TestBugExpiredReadingsLeaveATableOfLettersThatHasNoAgeLimit(t *testing.T) {
 	})
 }
 
+// B415.
+func TestBugExpiredReadingsLeaveASharedTableOfLettersEachByItsOwnLimit(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newRig(t, local.Options{Servers: 1})
+	r.tern("table create %s message", deadLetters).exits(0)
+	old := func(name string) message { return reading(name, "2020-01-01T00:00:00Z", 1) }
+	for _, age := range []string{"1d", "2s"} {
+		name := "kept-" + age
+		r.tern("table create %s r:age=%s", name, age).exits(0)
+		b := r.bridge("ingest mqtt %s --topic %[1]s/+ --client-id %[1]s --key {device}#{time} --broker %s --dead-letters %s", name, mosquitto.addr, deadLetters)
+		testkit.Check(t, mosquitto.publisherTo(name+"/", false)(t.Context(), old(name)))
+		b.until("it is a letter", func() bool { return b.metric(`tern_ingest_set_aside_total{reason="expired"}`) == 1 })
+	}
+	eventually(t, "only the letter with the longer limit is left", func() bool {
+		reasons, letters := r.letters()
+		return letters == 1 && reasons[string(old("kept-1d").value)] != ""
+	})
+}
+
+// B510. The table of letters has no age limit.
+func TestBugABridgeThatMayNotReadLeavesExpiredReadingsInLetters(t *testing.T) {
+	t.Parallel()
+	mosquitto := startMosquitto(t, "", "")
+	r, token := newWriteOnlyRig(t)
+	r.tern("table alter readings --set r:age=1s --force").exits(0)
+	b := r.bridge("%s", mosquitto.command()+token)
+	testkit.Check(t, mosquitto.publisher()(t.Context(), reading("a", "2020-01-01T00:00:00Z", 1)))
+	b.until("it is a letter", func() bool { return b.metric(`tern_ingest_set_aside_total{reason="expired"}`) == 1 })
+	if time.Sleep(5 * time.Second); r.letterCount() > 0 { // Two sweeps.
+		testkit.KnownBug(t, 510)("the letter has outlived the age limit")
+	}
+}
+
 // B416.
 func TestBugWhollyOtherTopicsLeaveNoQueueBehind(t *testing.T) {
 	t.Parallel()
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
 	r.bridge("%s", mosquitto.command()).stop()
-	r.tern("%s --timeout 2m", mosquitto.commandFor("--topic vans/{device}")).exits(1, "add --client-id")
+	var refused []*process
+	for _, command := range []string{
+		mosquitto.commandFor("--topic vans/{device}"),
+		strings.Replace(mosquitto.commandFor("--topic fleet/#"), "{time}", "{time:s}", 1),
+		newLink(t, mosquitto).command("--topic buses/+"),
+		mosquitto.command() + " --topic fleet/+", // B506: only the name differs, as in a cluster that is founded from a copy.
+	} {
+		refused = append(refused, r.tern("%s --timeout 2m", command))
+	}
+	for _, p := range refused {
+		p.exits(1, "for fleet/+ at "+mosquitto.addr+", add --client-id")
+	}
 }
 
 // B417.
@@ -203,6 +248,7 @@ func TestBugAStandbyPassesOverANewMessageThatEqualsANotedOne(t *testing.T) {
 	if r.having("on")+r.letterCount() == 0 {
 		testkit.KnownBug(t, 426)("the message that was sent again has left neither a row nor a letter")
 	}
+	start("first").until("the other bridge writes it", func() bool { return r.having("on") == 1 })
 }
 
 // B427. The trail is gone, as it is after 40 minutes of work.

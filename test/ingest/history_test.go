@@ -10,6 +10,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
@@ -236,8 +237,94 @@ func TestBugANewSessionAtANewAddressPutsBackRetainedReadings(t *testing.T) {
 	mosquitto.removeSession("tern")
 	b = r.bridge("%s", newLink(t, mosquitto).command(flags))
 	b.until("it is settled", func() bool { return b.written() == 1 })
+	testkit.Equal(t, "the readings", r.having("x"), 0)
+	testkit.Equal(t, "the letters", r.letterCount(), 1)
+}
+
+func TestAFurtherBrokersRetainedMessagesAreWrittenWhileTheNamesakeRuns(t *testing.T) {
+	t.Parallel()
+	north, south, r := startMosquitto(t, "", ""), startMosquitto(t, "", ""), newSmallRig(t)
+	r.send(south.publisherTo("fleet/", true), "truck", 1, "x")
+	r.bridge("%s", north.command())
+	r.bridge("%s", south.command()).until("it is written", func() bool { return r.having("x") == 1 })
+}
+
+// B492.
+func TestBugAStandbyLosesItsNotesToANamesakeAtTheSameAddress(t *testing.T) {
+	t.Parallel()
+	north, south, r := startMosquitto(t, "", ""), startMosquitto(t, "", ""), newSmallRig(t)
+	shared := newLink(t, north)
+	start := func(at *mqttBroker, name string) runningBridge {
+		shared.reset(at)
+		return r.bridge("%s", shared.command("--topic fleet/+ --client-id "+name))
+	}
+	start(north, "standby").stop()
+	first := start(north, "first")
+	r.send(north.publisher(), "truck", 1, "x")
+	first.until("it is written", func() bool { return first.written() == 1 })
+	first.stop()
+	r.tern("delete readings truck0" + nineInKey).exits(0)
+	start(south, "standby").stop()
+	standby := start(north, "standby")
+	standby.until("it is settled", func() bool { return standby.written() == 1 })
 	if r.having("x") > 0 {
 		testkit.KnownBug(t, 492)("the deleted reading is back")
+	}
+}
+
+// B478.
+func TestBugNoRetainedReadingReturnsWithARespeltKeyOrALostFilter(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	settle := func(flags string) {
+		b := r.bridge("%s", mosquitto.commandFor("--client-id tern --topic vans/+ "+flags))
+		b.until("it is settled", func() bool { return b.written() == 1 })
+		b.stop()
+	}
+	r.send(mosquitto.publisherTo("fleet/", true), "truck", 1, "x")
+	r.bridge("%s", mosquitto.commandFor("--client-id tern --topic vans/+")).stop()
+	mosquitto.stop()
+	mosquitto.restart()
+	settle("--topic fleet/+")
+	testkit.Equal(t, "the readings at first", r.having("x"), 1)
+	r.tern("delete readings truck0" + nineInKey).exits(0)
+	mosquitto.Kill()
+	mosquitto.restart()
+	settle("--topic fleet/+")
+	testkit.Equal(t, "the readings once the broker has lost the filter", r.having("x"), 0)
+	settle("--topic fleet/# --key {device:text}#{time}")
+	testkit.Equal(t, "the readings once the key is respelt", r.having("x"), 0)
+}
+
+// B478 and B507.
+func TestBugBadRetainedMessagesThatComeAgainEndNoBridgeAndChangeNoLetter(t *testing.T) {
+	t.Parallel()
+	for _, mayRead := range []bool{true, false} {
+		mosquitto := startMosquitto(t, "", "")
+		r, token := newWriteOnlyRig(t)
+		if mayRead {
+			token = ""
+		}
+		const bad, local = `tern_ingest_set_aside_total{reason="bad"}`, "2027-01-08 09:00"
+		b := r.bridge("%s", mosquitto.commandFor("--client-id tern --topic fleet/+"+token))
+		testkit.Check(t, mosquitto.publisherTo("fleet/", true)(t.Context(), reading("a", local, `"draft"`), message{"m", []byte("broken")}))
+		testkit.Check(t, mosquitto.publisher()(t.Context(), reading("a", local, `"final"`)))
+		b.until("they are letters", func() bool { return b.metric(bad) == 3 })
+		b.stop()
+		for letter, err := range r.client.Table(deadLetters).Scan(t.Context(), tern.Prefix([]byte("fleet/m#"))) {
+			testkit.Check(t, err)
+			r.tern("put %s %s message:value=%s", deadLetters, letter.Key, reading("m", nine, `"mended"`).value).exits(0)
+		}
+		b = r.bridge("%s", mosquitto.commandFor("--client-id tern --topic fleet/# --max-bad 2"+token))
+		b.until("they have come again", func() bool { return b.metric(bad) == 2 })
+		r.tern("ingest replay readings --key {device}#{time} --time-zone UTC --overwrite").Wait(timeout)
+		testkit.Equal(t, "the mended readings", r.having("mended"), 1)
+		testkit.Equal(t, "the drafts", r.having("draft"), 0)
+		if reasons, _ := r.letters(); mayRead {
+			testkit.Equal(t, "the corrections", r.having("final"), 1)
+		} else {
+			contains(t, reasons[string(reading("a", local, `"final"`).value)], "their order is not known")
+		}
 	}
 }
 
@@ -256,6 +343,7 @@ func TestBugAWiderFilterDoesNotLetAReplayPutBackAReading(t *testing.T) {
 	r.tern(replay).exits(0)
 	r.tern("delete readings a%s", nineInKey).exits(0)
 	setAside("fleet/#")
+	r.tern("ingest replay readings --key {device}#{time} --overwrite").exits(1) // B508.
 	r.tern(replay).exits(1)
 	testkit.Equal(t, "the readings after a replay", r.having("old"), 0)
 	r.tern(replay + " --overwrite").exits(0)

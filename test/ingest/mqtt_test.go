@@ -196,7 +196,7 @@ func TestBugABridgeWritesToNoLaterTableOfTheSameName(t *testing.T) {
 }
 
 // The first bridge's backlog is from before the standby's session, so the standby has notes of messages that it never gets.
-func TestANewStandbyWritesAValueThatReturns(t *testing.T) {
+func TestAValueThatReturnsToANewStandbyIsKeptUntilItsPeerWritesIt(t *testing.T) {
 	t.Parallel()
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
 	start, publish := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command(), name) }, mosquitto.publisher()
@@ -208,5 +208,27 @@ func TestANewStandbyWritesAValueThatReturns(t *testing.T) {
 	first.stop()
 	r.send(publish, "truck", 10, "on")
 	standby.until("the standby has settled all", func() bool { return standby.written() == 10 })
-	testkit.Equal(t, "the rows with the last value", r.having("on"), 10)
+	testkit.Equal(t, "the letters", r.letterCount(), 10)
+	start("first").until("the rows have the last value", func() bool { return r.having("on") == 10 })
+}
+
+// B427. Both bridges get the same packets as in the test above, until the standby has settled all.
+func TestBugANewStandbysFirstMessagesUndoNoCorrection(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	way := newLink(t, mosquitto)
+	standby := r.bridge("%s", way.command("--topic fleet/+ --client-id standby"))
+	way.reset(&mqttBroker{broker{addr: testkit.Addr(t)}})
+	first := r.bridge("%s", mosquitto.commandFor("--topic fleet/+ --client-id first"))
+	r.send(mosquitto.publisher(), "truck", 10, "draft")
+	mosquitto.stop()
+	mosquitto.restart()
+	r.send(mosquitto.publisher(), "truck", 10, "final")
+	first.until("the corrections are written", func() bool { return r.having("final") == 10 })
+	first.stop()
+	mosquitto.Kill()
+	mosquitto.restart()
+	way.reset(mosquitto)
+	standby.until("the drafts are settled", func() bool { return standby.written() == 10 })
+	testkit.Equal(t, "the corrections", r.having("final"), 10)
 }

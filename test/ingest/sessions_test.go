@@ -53,7 +53,7 @@ func TestAnMQTTBridgeLeavesNoMessageToAnother(t *testing.T) {
 func TestMQTTBridgesNeedNotAgree(t *testing.T) {
 	t.Parallel()
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-	commands := []string{mosquitto.command(), strings.Replace(mosquitto.command(), "{time}", "{time:s}", 1) + " --topic vans/+"}
+	commands := []string{mosquitto.command(), strings.Replace(mosquitto.command(), "{time}", "{time:s}", 1) + " --topic vans/+ --client-id second"}
 	for _, command := range commands {
 		r.bridge("%s", command).stop()
 	}

@@ -155,7 +155,7 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 		case slices.Contains(o.Mapping.Required(), "@time") || slices.Contains(o.Mapping.Required(), "@key"):
 			err = errors.New("only Kafka's messages have @key and @time: name fields of the JSON, or levels of the topic")
 		}
-		ending, shareErr := shareEnding(*share)
+		ending, shares, shareErr := shareEnding(*share)
 		return o, func(ctx context.Context, b *bridge.Bridge, name string) (subscription, error) {
 			for _, topic := range o.Topics {
 				m.Filters = append(m.Filters, topic.Filter)
@@ -164,9 +164,17 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 			switch m.Log = o.Log; {
 			case name == "": // A dry run has no session.
 			case *clientID != "":
-				m.Session, err = b.OpenSession(ctx, m.Addr, *clientID+ending, true)
+				m.Session, err = b.OpenSession(ctx, m.Addr, *clientID+ending, func(string) bool { return false })
 			default:
-				m.Session, err = b.OpenSession(ctx, m.Addr, name+"-"+digest(append([]string{*share}, m.Filters...)...), false)
+				nameOf := func(share string) string { return name + "-" + digest(append([]string{share}, m.Filters...)...) }
+				m.Session, err = b.OpenSession(ctx, m.Addr, nameOf(*share), func(other string) bool {
+					for k := range shares {
+						if other == nameOf(fmt.Sprintf("%d/%d", k+1, shares)) {
+							return false
+						}
+					}
+					return true
+				})
 			}
 			if err != nil {
 				return nil, err
@@ -177,15 +185,15 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 }
 
 // shareEnding is what --share adds to a --client-id. Brokers hold unwritten messages under such names, so they must not change.
-func shareEnding(text string) (string, error) {
+func shareEnding(text string) (_ string, shares uint16, _ error) {
 	if text == "" || text == "1/1" {
-		return "", nil
+		return "", 0, nil
 	}
-	var share, shares uint64
+	var share uint16
 	if _, err := fmt.Sscanf(text, "%d/%d", &share, &shares); err != nil || share < 1 || share > shares || text != fmt.Sprintf("%d/%d", share, shares) {
-		return "", fmt.Errorf("bad --share '%s': give the K/N that the bridge had, or name its session with --client-id", text)
+		return "", 0, fmt.Errorf("bad --share '%s': give the K/N that the bridge had, or name its session with --client-id", text)
 	}
-	return fmt.Sprintf("-%dof%d", share, shares), nil
+	return fmt.Sprintf("-%dof%d", share, shares), shares, nil
 }
 
 // parseBroker repeats nothing of a bad URL, which may have a password in it.

@@ -163,10 +163,13 @@ func New(ctx context.Context, o Options) (*Bridge, error) {
 	return b, err
 }
 
+// beforeFamily begins the last part of a layout.
+const beforeFamily = ", family "
+
 // Layout names the key, the time and the family that the bridge gives a message. Bridges with another make other cells of it.
 func (b *Bridge) Layout() string {
-	keyAndTime, _, _ := strings.Cut(b.Mapping.String(), ", family ")
-	return strings.ToLower(keyAndTime) + ", family " + b.family
+	keyAndTime, _, _ := strings.Cut(b.Mapping.String(), beforeFamily)
+	return strings.ToLower(keyAndTime) + beforeFamily + b.family
 }
 
 // Run writes what arrives until ctx ends, and then returns nil. What it has not acknowledged by then stays with the broker.
@@ -175,9 +178,7 @@ func (b *Bridge) Run(ctx context.Context, from Subscription) error {
 	following, stop := context.WithCancel(ctx)
 	defer stop()
 	go b.followRule(following)
-	if b.DeadLetters == b.Table+LettersSuffix { // Any other may have letters of other tables.
-		go b.keepSweeping(following)
-	}
+	go b.keepSweeping(following)
 	return b.pump(ctx, from, func(ctx context.Context, r round) error { return b.writeRound(ctx, from, r) })
 }
 

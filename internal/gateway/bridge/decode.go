@@ -164,8 +164,8 @@ func (b *Bridge) decode(a arrival) *flight {
 		}
 		// It is written all the same, since the cutoff is some seconds old, and the limit may have been raised.
 		if row.Timestamp < cutoff {
-			err = fmt.Errorf("%w: its time, %s, is beyond the age limit of family %s",
-				errExpired, row.Timestamp.Time().UTC().Format(time.RFC3339), b.family)
+			err = fmt.Errorf("%w: its time, %s, is beyond the age limit of %s",
+				errExpired, row.Timestamp.Time().UTC().Format(time.RFC3339), b.destination())
 		}
 		r.rows, r.why = append(r.rows, row), append(r.why, err)
 	}

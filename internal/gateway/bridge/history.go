@@ -3,6 +3,7 @@ package bridge
 import (
 	"maps"
 	"slices"
+	"strings"
 )
 
 // subscription is what one session at one broker has asked for, from some time on.
@@ -41,10 +42,8 @@ func (h history) latest(epoch string) subscription {
 
 // with appends a subscription. Of those that differ only in their epochs, the first and the last say all.
 func (h history) with(s subscription) history {
-	s.Added = slices.Clone(s.Filters)
-	if last := h.latest(s.Epoch); last.Mapping == s.Mapping {
-		s.Added = slices.DeleteFunc(s.Added, func(f string) bool { return slices.Contains(last.Filters, f) })
-	}
+	had := h.latest(s.Epoch).Filters
+	s.Added = slices.DeleteFunc(slices.Clone(s.Filters), func(f string) bool { return slices.Contains(had, f) })
 	var kept history
 	met := false
 	for _, old := range h {
@@ -80,12 +79,13 @@ func (r *record) learn() {
 	}
 }
 
-// historyFor returns the subscriptions that may have made the same rows as a session's last holder.
-// An address is another broker's only if a namesake has another session there.
-func (r *record) historyFor(e entry) history {
+// historyFor returns the subscriptions that may have made the same cells as a session's last holder. One key has many spellings, so only the family counts.
+// An address is another broker's only if a namesake has another session there, and it is no alias.
+func (r *record) historyFor(e entry, family string) history {
 	return slices.DeleteFunc(slices.Clone(r.History), func(s subscription) bool {
 		here, there := e.Epochs[e.Broker], e.Epochs[s.Broker]
-		return s.Mapping != e.Mapping || there != "" && there != here && !slices.Contains(e.Continues[here], there)
+		elsewhere := there != "" && there != here && !slices.Contains(e.Continues[here], there) && !slices.Contains(e.Aliases[e.Broker], s.Broker)
+		return elsewhere || !strings.HasSuffix(s.Mapping, beforeFamily+family)
 	})
 }
 

@@ -3,7 +3,6 @@ package bridge
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
@@ -60,7 +59,7 @@ var (
 // fillRow takes a retained message. Unless an earlier subscription has had it, it writes those of its cells that the table lacks, as if
 // it had come before all others. It may be newer all the same, so it leaves a letter unless the table is then seen to have it.
 func (b *Bridge) fillRow(ctx context.Context, s slot) (err error) {
-	had, whole := b.session.hadBefore(s.message().Topic), false
+	had, whole := b.session.hadBefore(s.message()), false
 	if !had {
 		err = b.persist(ctx, func() error {
 			return b.Client.Table(b.Table).PutIfAbsent(ctx, s.row().Key, b.appendPuts(nil, s.row())...)
@@ -76,8 +75,6 @@ func (b *Bridge) fillRow(ctx context.Context, s slot) (err error) {
 		})
 	}
 	switch denied := errors.Is(err, tern.ErrDenied); {
-	case errors.Is(err, tern.ErrInvalid) && had:
-		s.why[s.index] = fmt.Errorf("%s%w", writtenBefore, err)
 	case errors.Is(err, tern.ErrInvalid):
 		s.why[s.index] = err
 	case err != nil && !denied:

@@ -99,7 +99,7 @@ func (b *Bridge) sweep(ctx context.Context) error {
 	deletes := b.newLetters()
 	old := tern.Chain(tern.Column(letterFamily, reasonColumn), tern.Between(0, cutoff))
 	for letter, err := range b.Client.Table(b.DeadLetters).Scan(ctx, tern.All(), tern.Where(old), tern.Once()) {
-		if err == nil && strings.HasPrefix(string(letter.Cells[0].Value), errExpired.Error()) {
+		if err == nil && b.isOwnExpiry(string(letter.Cells[0].Value)) {
 			deletes.batch.Add(letter.Key, tern.DeleteFamily(letterFamily))
 		}
 		if err == nil && deletes.batch.Size() >= fullWriteBytes {
@@ -110,4 +110,13 @@ func (b *Bridge) sweep(ctx context.Context) error {
 		}
 	}
 	return deletes.flush(ctx)
+}
+
+// destination ends the reason of an expired reading's letter.
+func (b *Bridge) destination() string { return "family " + b.family + " in table " + b.Table }
+
+// isOwnExpiry takes a letter's reason. A table of letters may serve several families and tables, and the reasons of 0.1.0 name no table.
+func (b *Bridge) isOwnExpiry(reason string) bool {
+	return strings.HasPrefix(strings.TrimPrefix(reason, writtenBefore), errExpired.Error()) &&
+		(strings.HasSuffix(reason, b.destination()) || b.DeadLetters == b.Table+LettersSuffix && strings.HasSuffix(reason, "family "+b.family))
 }

@@ -23,6 +23,7 @@ type record struct {
 	version  []byte // Random, and new with each change of sessions. Nil before the first.
 	sessions map[string]entry
 	seen     map[string]tern.Timestamp // When each session last had a bridge, unless that is long ago.
+	seenAt   map[string]string         // The address of that bridge's broker.
 
 	History   history `json:"subscriptions"`
 	hasLearnt bool    // History has more than is stored.
@@ -40,6 +41,8 @@ type entry struct {
 	Epochs map[string]string `json:"epochs"`
 	// Continues has, for an epoch that was resumed at a new address, the namesakes' epochs. It is one of those sessions, and nothing says which.
 	Continues map[string][]string `json:"continues,omitempty"`
+	// Aliases has, for an address, those at which the name had no bridge when that was first used. They may be the same broker's.
+	Aliases map[string][]string `json:"aliases,omitempty"`
 	// Holder is random. A bridge changes it after each connection to the broker, before it writes any message of that.
 	Holder string `json:"holder"`
 	// Turn, unless it is empty, is random, and says that the session's peers are to wait.
@@ -52,6 +55,8 @@ type entry struct {
 func (e entry) following(old entry, begun string) entry {
 	epoch := cmp.Or(begun, old.Epochs[e.Broker])
 	e.Continues = maps.Collect(maps.All(old.Continues))
+	e.Aliases = maps.Collect(maps.All(e.Aliases))
+	maps.Copy(e.Aliases, old.Aliases)
 	if known := slices.Compact(slices.Sorted(maps.Values(old.Epochs))); epoch == "" && len(known) == 1 {
 		epoch = known[0]
 	} else if epoch == "" {
@@ -84,11 +89,11 @@ func (s *Session) read(ctx context.Context) (*record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading table %s: %w", s.table, err)
 	}
-	r := &record{sessions: map[string]entry{}, seen: map[string]tern.Timestamp{}}
+	r := &record{sessions: map[string]entry{}, seen: map[string]tern.Timestamp{}, seenAt: map[string]string{}}
 	for _, c := range row.Cells {
 		switch name := string(c.Qualifier); {
 		case c.Family == wire.RecentFamily:
-			r.seen[name] = c.Timestamp
+			r.seen[name], r.seenAt[name] = c.Timestamp, string(c.Value)
 		case name == string(versionColumn):
 			r.version = c.Value
 		case name == string(historyColumn):
@@ -175,5 +180,5 @@ func (s *Session) store(ctx context.Context, read *record, changed map[string]en
 
 // sign returns what says that the session has a bridge now.
 func (s *Session) sign() tern.Mutation {
-	return tern.Put(wire.RecentFamily, []byte(s.Name), tern.ServerTime, nil)
+	return tern.Put(wire.RecentFamily, []byte(s.Name), tern.ServerTime, []byte(s.own.Broker))
 }

@@ -47,7 +47,7 @@ type indexed struct {
 // partition have keys in the order of their offsets, unless the topic has been made again.
 func (m *Message) follows(earlier *Message) bool {
 	if m.Time.IsZero() {
-		return m.setAside > earlier.setAside
+		return m.setAside > earlier.setAside && (!m.repeat || earlier.repeat) // A repeat is older than its letter.
 	}
 	partition := m.letter[:bytes.LastIndexByte(m.letter, '/')+1]
 	return !bytes.HasPrefix(earlier.letter, partition) || bytes.Compare(m.letter, earlier.letter) > 0
@@ -229,6 +229,9 @@ func (b *Bridge) settleLetters(ctx context.Context, r round) error {
 		if key, why := s.message().letter, s.why[s.index]; why == nil {
 			changes.Add(key, tern.DeleteFamily(letterFamily))
 		} else {
+			if s.message().repeat {
+				why = asWrittenBefore(why)
+			}
 			changes.Add(key, tern.DeleteColumn(letterFamily, reasonColumn), tern.Put(letterFamily, reasonColumn, s.message().setAside, []byte(why.Error())))
 		}
 	}

@@ -58,15 +58,15 @@ type Session struct {
 	turn             turn       // That of the round under way.
 	tenure, dialled  *Tenure    // The present one, and that of the latest attempt to connect.
 	history          history    // See historyFor. As of the last claim.
-	opening          []string   // The peers' holders when it last began. Nil once the session is past its first messages.
+	adder            Connection // The last whose claim added to the history.
 
 	// Only rounds use these.
 	patience time.Duration // With a peer's turn.
 	trail    trail
 }
 
-// OpenSession prepares for a session at a broker's address. Its name was chosen by the user, or else made from the filters.
-func (b *Bridge) OpenSession(ctx context.Context, broker, name string, chosen bool) (*Session, error) {
+// OpenSession prepares for a session at a broker's address. mayHaveHad says which names the bridge may have had under other flags, unknown to its user.
+func (b *Bridge) OpenSession(ctx context.Context, broker, name string, mayHaveHad func(name string) bool) (*Session, error) {
 	definition := wire.SessionsTable(b.Table, b.maxBytes)
 	table := tern.Schema{Name: definition.Name, MaxBytes: definition.MaxBytes}
 	for _, f := range definition.Families {
@@ -90,38 +90,53 @@ func (b *Bridge) OpenSession(ctx context.Context, broker, name string, chosen bo
 	s.own.Filters = slices.Compact(slices.Sorted(slices.Values(s.own.Filters)))
 	s.own.Former = slices.DeleteFunc(slices.Concat(old.Former, old.Filters), func(f string) bool { return slices.Contains(s.own.Filters, f) })
 	if b.session = s; old.Holder == "" {
-		err = s.findAbandoned(ctx, r, chosen)
-	} else {
-		s.whyNotResume = s.checkAbsence(r)
+		return s, s.findAbandoned(ctx, r, mayHaveHad)
+	}
+	if s.whyNotResume = s.checkAbsence(r); old.Epochs[broker] == "" {
+		var aliases []string
+		aliases, err = s.silent(ctx, r, slices.Sorted(maps.Keys(old.Epochs)), func(address, signer, at string) bool {
+			return signer == name && old.Epochs[at] == old.Epochs[address]
+		})
+		s.own.Aliases = map[string][]string{broker: aliases}
 	}
 	return s, err
 }
 
-// findAbandoned looks, at a session's first start, for those that the bridge may have had under other flags.
-func (s *Session) findAbandoned(ctx context.Context, before *record, chosen bool) error {
-	later := sync.OnceValues(func() (*record, error) {
-		_ = backoff.Sleep(ctx, 2*signEvery) // The read fails too.
-		return s.read(ctx)
-	})
-	for _, name := range slices.Sorted(maps.Keys(before.sessions)) {
-		e := before.sessions[name]
-		if chosen || e.Mapping != s.own.Mapping || e.Epochs[s.own.Broker] == "" && !before.overlaps(name, s.own) || slices.Equal(e.Filters, s.own.Filters) {
-			continue
+// silent returns the suspects for which no bridge signs the record, from some address, while it is watched.
+func (s *Session) silent(ctx context.Context, before *record, suspects []string, signsFor func(suspect, signer, at string) bool) ([]string, error) {
+	const looks = 100
+	for i := 0; i < looks && len(suspects) > 0; i++ {
+		_ = backoff.Sleep(ctx, 2*signEvery/looks) // The read fails too.
+		now, err := s.read(ctx)
+		if err != nil {
+			return nil, err
 		}
-		if now, err := later(); err != nil {
-			return err
-		} else if now.seen[name] == before.seen[name] {
-			s.whyNotBegin = fmt.Errorf("these topics would begin a new session, and leave behind what is queued in session %s, for %s, which has no bridge.\n"+
-				"To go on with that one under the new topics, add --client-id %[1]s. For a further bridge, add --client-id %[3]s",
-				name, strings.Join(e.Filters, " and "), s.Name)
-			return nil
+		for name, signed := range now.seen {
+			if signed != before.seen[name] {
+				suspects = slices.DeleteFunc(suspects, func(suspect string) bool { return signsFor(suspect, name, now.seenAt[name]) })
+			}
 		}
 	}
-	if len(before.sessions) > 0 {
+	return suspects, nil
+}
+
+// findAbandoned looks, at a session's first start, for those that the bridge may have had. Any flag may have changed since, and the cluster too.
+func (s *Session) findAbandoned(ctx context.Context, r *record, mayHaveHad func(name string) bool) error {
+	others := slices.Sorted(maps.Keys(r.sessions))
+	suspects := slices.DeleteFunc(slices.Clone(others), func(name string) bool { return !mayHaveHad(name) })
+	abandoned, err := s.silent(ctx, r, suspects, func(name, signer, _ string) bool { return name == signer })
+	var choices strings.Builder
+	for _, name := range abandoned {
+		fmt.Fprintf(&choices, "To go on with that for %s at %s, add --client-id %s\n", strings.Join(r.sessions[name].Filters, " and "), r.sessions[name].Broker, name)
+	}
+	if len(abandoned) > 0 {
+		s.whyNotBegin = fmt.Errorf("this would begin a new session, and leave behind what is queued in one that has no bridge.\n"+
+			"%sFor a further bridge, add --client-id %s", &choices, s.Name)
+	} else if len(others) > 0 {
 		s.bridge.Log.Warn("this session is new to the table. The broker goes on queueing for the others, so give each a bridge or retire it",
-			"client_id", s.Name, "others", slices.Sorted(maps.Keys(before.sessions)))
+			"client_id", s.Name, "others", others)
 	}
-	return nil
+	return err
 }
 
 // checkAbsence fails if the session's peers have run for so long without it that their notes for it have expired, or soon will.
@@ -147,14 +162,15 @@ func (s *Session) MayTakeUp(resumed bool) error {
 // FormerFilters returns those that the session may still have at the broker, and must lose.
 func (s *Session) FormerFilters() []string { return s.own.Former }
 
-// hadBefore reports whether a retained message may have been written under an earlier subscription. The session may be nil.
-func (s *Session) hadBefore(topic string) bool {
-	if s == nil {
+// hadBefore reports whether a message is retained, and may have been written under an earlier subscription. The session may be nil.
+func (s *Session) hadBefore(m *Message) bool {
+	if s == nil || !m.Retained {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.history.hadBefore(s.peers.own, topic)
+	// A broker that answers an old subscription with retained messages has lost it, and sends them for the second time.
+	return m.Delivery.Subscribed != nil && m.Delivery.Subscribed != s.adder || s.history.hadBefore(s.peers.own, m.Topic)
 }
 
 // Tenure returns that of the latest connection's messages.
@@ -241,7 +257,7 @@ func (s *Session) claim(ctx context.Context) error {
 	s.mu.Lock()
 	current, begun, first := s.current, s.begun, s.claimed == nil
 	s.mu.Unlock()
-	holder, before, after := rand.Text(), new(record), new(record)
+	holder, after, adds := rand.Text(), new(record), false
 	err := s.update(ctx, func(r *record) (map[string]entry, error) {
 		old := r.sessions[s.Name]
 		if after = r; old.Holder == holder {
@@ -251,7 +267,7 @@ func (s *Session) claim(ctx context.Context) error {
 		}
 		e := s.own.following(old, begun)
 		e.Holder = holder
-		before.sessions, before.History = maps.Clone(r.sessions), r.History
+		adds = !slices.Equal(r.History.latest(e.Epochs[e.Broker]).Filters, e.Filters)
 		r.sessions[s.Name] = e
 		r.learn()
 		return map[string]entry{s.Name: e}, nil
@@ -264,10 +280,10 @@ func (s *Session) claim(ctx context.Context) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.holder, s.claimed, s.peers, s.opening = holder, current, s.peersIn(after), nil; begun != "" {
-		s.opening = s.peersHolders(before)
+	if s.holder, s.claimed, s.peers = holder, current, s.peersIn(after); adds {
+		s.adder = current
 	}
-	s.history = after.historyFor(after.sessions[s.Name])
+	s.history = after.historyFor(after.sessions[s.Name], s.bridge.family)
 	if s.begun == begun {
 		s.begun = ""
 	}

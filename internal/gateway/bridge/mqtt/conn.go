@@ -259,6 +259,7 @@ func (s *Source) subscribe(c *conn) {
 func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 	var messages []bridge.Message
 	var acks []byte
+	var subscribed bridge.Connection
 	var tenure *bridge.Tenure
 	if s.Session != nil {
 		tenure = s.Tenure()
@@ -274,7 +275,7 @@ func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 		case *packets.Publish:
 			s.noteSubscribed() // Those that were queued come before the answer to the subscription.
 			m := bridge.Message{Topic: p.Topic, Value: p.Payload, Retained: p.Retain, Filtered: true, Tenure: tenure}
-			m.Delivery = bridge.Delivery{PacketID: c.numbers.distinct(p.PacketID), Resent: p.Duplicate, Resumes: resumed}
+			m.Delivery = bridge.Delivery{PacketID: c.numbers.distinct(p.PacketID), Resent: p.Duplicate, Resumes: resumed, Subscribed: subscribed}
 			messages, size, resumed = append(messages, m), size+len(p.Payload), false
 			if p.QoS == 1 {
 				acks = binary.BigEndian.AppendUint16(append(acks, packets.PUBACK<<4, 2), p.PacketID)
@@ -287,7 +288,7 @@ func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 					return lasting{fmt.Errorf("it does not grant %s at QoS 1: %s", s.Filters[i], p.Reason(i))}
 				}
 			}
-			if s.Session != nil {
+			if subscribed = c; s.Session != nil {
 				s.Granted(ctx)
 			}
 			s.noteSubscribed()
