@@ -27,6 +27,9 @@ Earlier exports, dumps and `scan --json` of binary data can need `--escaped`, wh
 ## Open again
 
 That cost was worse than the bug, so the export's part was undone: see [B488](2488-b488-exports-escaped-letters.md). Other layouts still refuse these paths.
-While an export is spelt as 0.1.0's and needs no flag, no rule can help: `k,f,a,1,bin\x86` is the whole export of one table, and a path to another writer.
-Not tried: refusing such a field unless another in the file is plainly binary. It needs a pass ahead of the writes, which a pipe does not allow, and would still refuse small exports.
-`transfer.TestBugAPathInAnExportsLayoutIsImportedAsAByte` is expected to fail.
+
+## Closed
+
+An export now vouches for just the lines that may have a path, in a way that no reader of the format notices: quotes round the timestamp, or a space in the JSON. Parquet has always had the name of its schema.
+Without that, such a field is a bad line. So some text exports of 0.1.0 need `--escaped`. Fields with `\x00`, `\x5c` or a line break, or that begin with an escape, do not.
+`c++\x86\x64` and `c#\x86` are doubted too. `transfer.TestBugAPathInAnExportsLayoutIsImportedAsAByte` and `TestAnExportVouchesForAllThatMayBeAPath` show both sides. A case in `ambiguity_test.go` asserted the guess, and now has the quotes.

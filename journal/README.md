@@ -947,3 +947,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2507](2507-b507-a-repeat-rewrites-its-letter.md) B507: a retained message that came again rewrote its letter
 - [2508](2508-b508-a-failed-replay-clears-the-mark.md) B508: a failed replay cleared a letter's mark
 - [2510](2510-b510-unread-letters-outlive-the-limit.md) B510: letters that a bridge may not read outlive the age limit
+- [2509](2509-b509-timestamp-replaced-a-files-times.md) B509: --timestamp replaced a file's times
+- [2532](2532-b532-a-resume-forgot-bad-lines.md) B532: a resumed import forgot the lines that it had left out
+- [2533](2533-b533-totals-before-an-underscore.md) B533: totals passed if an underscore followed them in the key
+- [2534](2534-b534-a-header-that-swaps-cases.md) B534: a second header that swapped V and v passed for a repeat

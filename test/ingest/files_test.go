@@ -78,3 +78,17 @@ func TestTheCommandsOfTheManualWork(t *testing.T) {
 	}
 	contains(t, r.cells(), "kafka#2027-01-08T09:00:00.000000Z v=1", "mqtt#2027-01-08T09:00:00.000000Z v=1", "truck-7#2027-01-08T09:00:20.000000Z speed=63")
 }
+
+// B509.
+func TestBugTimestampReplacesNoTimeOfAFileUnasked(t *testing.T) {
+	t.Parallel()
+	r := newSmallRig(t)
+	const command = "import readings %s --key {device} --timestamp " + nine
+	for name, text := range map[string]string{"a.csv": "device,time,v\na,2027-01-05T09:00:00Z,x\n", "a.jsonl": string(reading("a", nine, 1).value)} {
+		r.tern(command, writeFile(t, r.dir, name, text)).exits(1, "add --time none")
+	}
+	testkit.Equal(t, "the cells", r.cells(), "")
+	r.tern(command, "a.csv --time none").exits(0)
+	r.tern(command, writeFile(t, r.dir, "b.csv", "device,v\nb,x\n")).exits(0)
+	testkit.Equal(t, "the rows", r.having("x"), 2)
+}

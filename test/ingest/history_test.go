@@ -84,8 +84,8 @@ func TestBugNoLaterSubscriptionPutsBackARetainedReading(t *testing.T) {
 	// Each case has a topic and sessions of its own, and returns the command of its last bridge.
 	for name, next := range map[string]func(name, flags string) string{
 		"restart": func(name, flags string) string { // The bad message ends the first bridge before it acknowledges any.
-			testkit.Check(t, mosquitto.publisherTo(name+"/", true)(t.Context(), message{"a", []byte("bad")}))
-			r.tern("%s --max-bad 1", mosquitto.commandFor("--topic "+name+"/a "+flags)).exits(1, "in a row are bad")
+			testkit.Check(t, mosquitto.publisherTo("bad/", true)(t.Context(), message{"a", []byte("bad")}))
+			r.tern("%s --max-bad 1", mosquitto.commandFor("--topic bad/a "+flags)).exits(1, "in a row are bad")
 			return mosquitto.commandFor(flags)
 		},
 		"address": func(_, flags string) string { return newLink(t, mosquitto).command(flags) },
@@ -276,23 +276,24 @@ func TestBugAStandbyLosesItsNotesToANamesakeAtTheSameAddress(t *testing.T) {
 func TestBugNoRetainedReadingReturnsWithARespeltKeyOrALostFilter(t *testing.T) {
 	t.Parallel()
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-	settle := func(flags string) {
+	settle := func(messages int, flags string) {
 		b := r.bridge("%s", mosquitto.commandFor("--client-id tern --topic vans/+ "+flags))
-		b.until("it is settled", func() bool { return b.written() == 1 })
+		b.until("all is settled", func() bool { return b.written() == messages })
 		b.stop()
 	}
 	r.send(mosquitto.publisherTo("fleet/", true), "truck", 1, "x")
 	r.bridge("%s", mosquitto.commandFor("--client-id tern --topic vans/+")).stop()
 	mosquitto.stop()
 	mosquitto.restart()
-	settle("--topic fleet/+")
+	r.send(mosquitto.publisherTo("vans/", false), "van", 1, "queued") // So the packet IDs differ after the kill.
+	settle(2, "--topic fleet/+")
 	testkit.Equal(t, "the readings at first", r.having("x"), 1)
 	r.tern("delete readings truck0" + nineInKey).exits(0)
 	mosquitto.Kill()
 	mosquitto.restart()
-	settle("--topic fleet/+")
+	settle(1, "--topic fleet/+")
 	testkit.Equal(t, "the readings once the broker has lost the filter", r.having("x"), 0)
-	settle("--topic fleet/# --key {device:text}#{time}")
+	settle(1, "--topic fleet/# --key {device:text}#{time}")
 	testkit.Equal(t, "the readings once the key is respelt", r.having("x"), 0)
 }
 

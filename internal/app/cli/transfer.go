@@ -15,7 +15,6 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/cli/transfer"
 	"github.com/terntables/tern/internal/app/progress"
-	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
 // standardStream, in place of a file, is the standard input or output.
@@ -89,9 +88,8 @@ ends in the middle of a line, which is not written.`,
 		job, jobErr := parseJob(args)
 		timestamp, err := parseTimestamp(*when)
 		m, times, mappingErr := flags.parse()
-		if m != nil && m.TimeField() == "" && *when != "" {
-			flags.time = mapping.NoTime
-			m, times, mappingErr = flags.parse()
+		if m != nil && *when != "" {
+			m.SetStamped()
 		}
 		im := &transfer.Import{Job: job, Times: times, Timestamp: timestamp, Decimal: *decimal, AllData: *allData, Force: *force}
 		if m != nil {

@@ -43,6 +43,7 @@ type Mapping struct {
 	binary      []bool   // For each of those: any of its bytes may be part of a number.
 	time        int      // Among those, or -1.
 	untimed     bool     // By NoTime.
+	stamped     bool     // See SetStamped.
 	spellings   spellings
 }
 
@@ -94,6 +95,9 @@ func (m *Mapping) SetBinary(field string) {
 		m.binary[i] = m.binary[i] || strings.EqualFold(name, field)
 	}
 }
+
+// SetStamped says that the user has given --timestamp, so a record must have no time of its own. It must come before the first record.
+func (m *Mapping) SetStamped() { m.stamped = true }
 
 // Required returns the names of the fields that every record must have, in any case.
 func (m *Mapping) Required() []string { return m.required }
@@ -243,10 +247,12 @@ func (m *Mapping) findTime(l *layout) error {
 		l.time = at
 	}
 	switch {
+	case l.time >= 0 && m.stamped:
+		return fmt.Errorf("it has the field '%s', and there is a --timestamp: leave that out, or add --time none to give it to all cells", l.names[l.time])
 	case l.time >= 0:
 	case m.times.Flag() != "" && !slices.ContainsFunc(m.template.parts, func(p part) bool { return p.timeWidth > 0 }):
 		return fmt.Errorf("%s has no use, since no field is read as a time: name one with --time", m.times.Flag())
-	case !m.untimed:
+	case !m.untimed && !m.stamped:
 		l.note = strings.TrimSuffix("the cells get the time of the import, so a later line wins: if a field has their time, name it with --time; "+l.note, "; ")
 	}
 	return nil

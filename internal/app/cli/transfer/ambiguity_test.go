@@ -103,7 +103,7 @@ func TestWhatIsAmbiguousIsABadLine(t *testing.T) {
 		{rows + `u:\x00\x07,1,user:\x01`, "u:\x00\x07 f:a@1=user:\x01", "", 0},
 		{rows + `D:\xdata,1,v`, "", "--literal", 1},
 		{rows + `k\x00,1,\xc3\xa9` + "\n" + `l,1,C:\logs\a.log`, "k\x00 f:a@1=é|" + `l f:a@1=C:\logs\a.log`, "", 0},
-		{cellHeader + "\n" + `k,f,a,1,D:\x64` + "\n" + `k,f,b,1,a\x86`, "k f:b@1=a\x86", "--literal", 1},
+		{cellHeader + "\n" + `k,f,a,1,D:\x64` + "\n" + `k,f,b,"1",a\x86`, "k f:b@1=a\x86", "--literal", 1},
 		{object(`"value":"C:\\fw\\x64\\ecu.bin"`), "", "--literal", 1},
 		{object(`"value":"bin\\x86"`), "", "--literal", 1},
 		{rows + "a,1,x\nb,,y\n", "a f:a@1=x", "3-3: its timestamp is empty", 1},

@@ -57,6 +57,7 @@ type entries struct {
 	firstMutation int
 	// asExported says that an export could have written it. A parser clears that before it reads text or times.
 	asExported bool
+	vouched    bool // An export has written it. See mayBePath.
 	fields     [][]byte
 	columns    []uint64
 	lastTime   []byte // What was last read as a time, so that a line's is parsed once.

@@ -202,6 +202,7 @@ func (h *header) addColumn(at int, name string, blank entries) error {
 func (h *header) parse(e *entries, record []byte) (key []byte, err error) {
 	joined := h.dialect.joinsWholeLines(record, len(h.names))
 	record, marked := bytes.CutPrefix(record, []byte(byteOrderMark)) // Files may have been joined.
+	e.vouched = bytes.IndexByte(record, '"') >= 0 && bytes.IndexByte(record, '\\') >= 0 && vouchedCSV.Match(record)
 	if e.fields, err = h.dialect.appendFields(e.fields[:0], record); err != nil {
 		return nil, err
 	}

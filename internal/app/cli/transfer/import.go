@@ -51,7 +51,7 @@ type Import struct {
 	Decimal string
 	// AllData takes no CSV line for totals or another header.
 	AllData bool
-	// Force resumes though what the earlier run wrote may have been dropped.
+	// Force resumes though what the earlier run wrote may have been dropped, or what it left out is no longer bad.
 	Force bool
 	// Stream makes ServerTime mean the time at which each line is read.
 	Stream bool
@@ -71,6 +71,8 @@ type Import struct {
 
 	clock clusterClock
 	noted bool // OnNote has had a note of the mapping.
+
+	isOwnParquet bool // An export has written the file.
 }
 
 // backlog is the chunks that have been read, and not yet taken to be written.
@@ -288,7 +290,7 @@ func (im *Import) parser(text *cutter, blank entries) (parser, error) {
 	case JSONLines:
 		return parseJSON, nil
 	case Parquet:
-		return parseParquetCell, nil
+		return im.parseParquetCell, nil
 	}
 	h, err := readHeader(text, blank)
 	if err != nil {
@@ -352,6 +354,7 @@ func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, bl
 
 var (
 	errChanged     = errors.New("the input is not what the earlier run read: give the same, or delete the progress file to start afresh")
+	errMended      = errors.New("the earlier run left out some lines that the table would take now")
 	errInterrupted = errors.New("the import stopped before the end of its input")
 	errAllBad      = errors.New("all lines so far are bad, so nothing was imported: mend the flags or, to go on regardless, give --max-bad 0")
 	errUnwritten   = errors.New("some lines that had been read were still not written")
@@ -422,12 +425,27 @@ func (r *course) take(ctx context.Context, c *chunk) error {
 	r.recent.separateAll(&c.entries, r.now, !r.passed)
 	if !r.passed {
 		r.writer.add(&c.entries, false)
-		r.passed = c.bytes >= r.earlier.Bytes
+		if r.passed = c.bytes >= r.earlier.Bytes; r.passed {
+			return r.recount()
+		}
 		return nil
 	}
 	r.now.Expired = r.Expired.Add(expired)
 	r.now.Bytes, r.now.CRC, r.now.Cells, r.now.BadLines = c.bytes, c.crc, r.Cells.Add(cells), r.BadLines.Load()
 	r.hold(c)
+	return nil
+}
+
+// recount fails if some lines that the earlier run left out are good now, since they would pass for written.
+func (r *course) recount() error {
+	mended := r.earlier.BadLines - r.BadLines.Load()
+	if mended > 0 && !r.Force {
+		return fmt.Errorf("%w: there are %d up to line %d. To start afresh, delete %s; to go on without them, add --force",
+			errMended, mended, r.lines, r.ProgressFile)
+	} else if mended > 0 {
+		r.BadLines.Add(mended)
+		r.OnBad(1, r.lines, errMended)
+	}
 	return nil
 }
 

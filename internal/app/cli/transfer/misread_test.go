@@ -12,12 +12,14 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
 // B376 and B489.
 func TestBugAPathIsNotImportedAsAByte(t *testing.T) {
 	var cases []meaning
-	unlikeAnExport := []string{`bin\x64`, `sdk\x86\x64`, `build\x64\x86_64`, `sdk\x86\x64.tar.gz`, `C:\x64\x64dbg.exe`, `\x64\x86_64`, `café\x64\x86`, `out\x64\xdata`}
+	unlikeAnExport := []string{`bin\x64`, `sdk\x86\x64`, `build\x64\x86_64`, `sdk\x86\x64.tar.gz`, `C:\x64\x64dbg.exe`, `\x64\x86_64`, `café\x64\x86`, `out\x64\xdata`,
+		`c++\x86\x64`, `c#\x86\x64`, `[old]\x64\x86`}
 	for _, path := range unlikeAnExport {
 		object := fmt.Sprintf(`{"key":"k","cells":[{"family":"f","qualifier":"a","timestamp":1,"value":%q}]}`, path)
 		var file strings.Builder
@@ -37,11 +39,39 @@ func TestBugAPathIsNotImportedAsAByte(t *testing.T) {
 	newRig(t).checkMeanings(cases...)
 }
 
-// The path must be kept, or its line refused.
+// B376.
 func TestBugAPathInAnExportsLayoutIsImportedAsAByte(t *testing.T) {
-	got, bad := newRig(t).outcome(&Import{}, "t", CSV, cellHeader+"\n"+`k,f,a,1,bin\x86`+"\n")
-	if got != `k f:a@1=bin\x86` && !strings.Contains(bad, "--literal") {
-		testkit.KnownBug(t, 376)("the import stored %q, and set aside %q", got, bad)
+	var cases []meaning
+	for _, path := range []string{`bin\x86`, `lib\x86_64`, `out\xdata`, `logs\x01`, `C:\x86`, `c++\x86`, `c#\x86`, `sdk\x86\x86_64`} {
+		type schema parquetCell
+		var file strings.Builder
+		testkit.Check(t, parquet.Write(&file, []schema{{"k", "f", "a", 1, path}}))
+		cases = append(cases,
+			meaning{text: cellHeader + "\nk,f,a,1," + path + "\n", cause: "--literal"},
+			meaning{text: cellHeader + "\n" + `"k","f","a","1","` + path + "\"\n", cause: "--literal"},
+			meaning{text: fmt.Sprintf(`{"key":%q,"cells":[{"family":"f","qualifier":"a","timestamp":1,"value":"v"}]}`, path), format: JSONLines, cause: "--literal"},
+			meaning{text: file.String(), format: Parquet, cause: "--literal"})
+	}
+	newRig(t).checkMeanings(cases...)
+}
+
+// B376.
+func TestAnExportVouchesForAllThatMayBeAPath(t *testing.T) {
+	r := newRig(t)
+	from, parts := r.job("from", CSV), []string{"", "a", "\x86", "\x01", ";=", ",", `"`, "C:", "+", "\n", " "}
+	var batch tern.Batch
+	for i := range len(parts) * len(parts) * len(parts) {
+		raw, plain := []byte(parts[i%len(parts)]+parts[i/len(parts)%len(parts)]+parts[i/len(parts)/len(parts)]+"."), fmt.Append(nil, i)
+		batch.Put(raw, "f", nil, 1, nil)
+		batch.Put(raw, "f", plain, 1_800_000_000, nil)
+		batch.Put(plain, "f", raw, 1, nil)
+		batch.Put(append(plain, 'v'), "f", []byte(`a",b`), 1, raw)
+	}
+	testkit.Check(t, r.client.Table("from").Write(t.Context(), &batch))
+	for _, from.Format = range []Format{CSV, JSONLines, Parquet} {
+		im := &Import{Job: r.job(string(from.Format), from.Format), Timestamp: tern.ServerTime, OnBad: func(_, _ int64, why error) { t.Error(why) }}
+		testkit.Check(t, r.importFile(im, "in", []byte(r.exportText(from, 1))))
+		testkit.Equal(t, "the copy is whole", slices.Equal(r.cells(im.Table), r.cells("from")), true)
 	}
 }
 
@@ -91,6 +121,8 @@ func TestBugTotalsAreKnownByALabelInTheKeyAndByAmountsWithUnits(t *testing.T) {
 		{text: depots, key: "{depot}#{id}", values: "1", cause: "totals"},
 		{text: "f:km,key\n1,ann\n1,Sum\n", values: "1", cause: "totals"},
 		{text: depots, key: "{depot}#{id}", allData: true, values: "1|1"},
+		{text: "depot,id,km\nnorth,ann,1\nnorth,Sum,1\n", key: "{id}_{depot}", values: "1", cause: "totals"}, // B533.
+		{text: "id,kind,km\nsumé,sum,4\n", key: "{id}", values: "sum|4"},
 		{text: "id,kind,km\nann,total,1\n", key: "{id}", values: "total|1"},
 		{text: "id,kind,km\nann,max,2\nann,mean,1\n", key: "{id}#{kind}", values: "2|1"},
 		{text: "id,a,b,c\nTotal,Route 66,12 Main Street,A7\n", key: "{id}", values: "Route 66|12 Main Street|A7"},
@@ -139,4 +171,15 @@ func TestBugASecondHeaderOverWordsBecomesARow(t *testing.T) {
 	if cells := r.cells("t"); strings.Contains(fmt.Sprint(cells), "operator") {
 		testkit.KnownBug(t, 245)("the import ended with %v, and stored %q", err, cells)
 	}
+}
+
+// B534.
+func TestBugASecondHeaderThatSwapsTwoCasesIsNoRepeat(t *testing.T) {
+	r := newRig(t)
+	im, _ := r.readings("t", CSV, "{id}")
+	im.Readings.Mapping.SetCase(mapping.KeepCase)
+	im.Timestamp = 1
+	testkit.Check(t, r.importFile(im, "in", []byte("id,V,v\na,12,60\nid,v,V\nb,60,12\n")))
+	testkit.Equal(t, "the cells", strings.Join(r.cells("t"), "|"), "a f:V@1=12|a f:v@1=60")
+	testkit.Equal(t, "the bad lines", im.BadLines.Load(), 2)
 }

@@ -35,6 +35,7 @@ func (im *Import) openParquet(in io.ReaderAt, size int64, read *atomic.Int64) (_
 	}
 	columns, err := columnsOf(file)
 	if err == nil && im.Readings == nil {
+		im.isOwnParquet = file.Schema().Name() == parquet.SchemaOf(parquetCell{}).Name()
 		err = readAsExport(columns, im.Escapes)
 	} else if err == nil {
 		markBinary(columns, im.Readings.Mapping)
@@ -248,7 +249,8 @@ func appendParquetRow(out []byte, row parquet.Row, columns []parquetColumn) []by
 }
 
 // parseParquetCell takes a row of an export, whose columns readAsExport has checked.
-func parseParquetCell(e *entries, line []byte) (key []byte, err error) {
+func (im *Import) parseParquetCell(e *entries, line []byte) (key []byte, err error) {
+	e.vouched = im.isOwnParquet
 	if err := e.readJSON(line, Literal); err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ import (
 // rowGroupBytes of text make a row group, which is held in memory.
 const rowGroupBytes = 64 << 20
 
-// parquetCell gives the columns of an export, which are those of CSV.
+// parquetCell gives the columns of an export, which are those of CSV. Its name is in the file, and tells an import that this is an export.
 type parquetCell struct {
 	Key       string `parquet:"key"`
 	Family    string `parquet:"family,dict"`

@@ -230,7 +230,7 @@ func (h *readingsHeader) checkFields(e *entries) error {
 	switch fields := e.fields; {
 	case !slices.ContainsFunc(fields, func(f []byte) bool { return len(bytes.TrimSpace(f)) > 0 }):
 		return errEmptyRow
-	case slices.EqualFunc(fields, h.names, sameName):
+	case slices.EqualFunc(fields, h.names, h.repeatsName):
 		return errSameHeader
 	case e.mayBeHeader() && h.isHeader(fields):
 		return errLikeHeader
@@ -238,6 +238,13 @@ func (h *readingsHeader) checkFields(e *entries) error {
 		return fmt.Errorf("it has %d fields, and the header %d", len(fields), len(h.names))
 	}
 	return nil
+}
+
+// repeatsName is sameName, unless the field is exactly another of the header's names.
+func (h *readingsHeader) repeatsName(field, name []byte) bool {
+	return sameName(field, name) && !slices.ContainsFunc(h.names, func(other []byte) bool {
+		return !bytes.Equal(other, name) && bytes.Equal(other, bytes.TrimSpace(field))
+	})
 }
 
 // isHeader reports whether a record has two of the header's names. A letter or two are likelier a value, unless the mapping needs one of them.

@@ -195,3 +195,25 @@ func TestBugAParquetExportCannotBeResumed(t *testing.T) {
 		})
 	}
 }
+
+// B532.
+func TestBugAResumedImportForgetsNoLineThatWasLeftOut(t *testing.T) {
+	r := newRig(t)
+	job := r.job("t", CSV)
+	run := func(force bool, end string) (*Import, error) {
+		im := &Import{Job: job, Pipe: true, Force: force, OnBad: func(_, _ int64, _ error) {}}
+		return im, im.Run(t.Context(), strings.NewReader(cellHeader+"\na,f,v,1,1\na,alerts,v,1,1\nb,f,v,1,1"+end))
+	}
+	if _, err := run(false, ""); !errors.Is(err, errNoLineEnd) {
+		t.Fatal(err)
+	}
+	testkit.Check(t, r.client.AlterTable(t.Context(), "t", tern.AddFamily("alerts", tern.Rule{})))
+	job.Resume = true
+	if _, err := run(false, "\n"); !errors.Is(err, errMended) {
+		t.Fatalf("the resumed import gave %v", err)
+	}
+	forced, err := run(true, "\n")
+	testkit.Check(t, err)
+	testkit.Equal(t, "the bad lines", forced.BadLines.Load(), 1)
+	testkit.Equal(t, "the cells", len(r.cells("t")), 2)
+}

@@ -174,7 +174,7 @@ func isLabelledTotals(fields [][]byte, key []byte) bool {
 		if f = bytes.TrimSpace(f); len(f) == 0 || isDigit(f[len(f)-1]) {
 			continue
 		}
-		namesLine := i == first || beginsWithWord(key, f) || bytes.Contains(key, f) && bytes.Contains(bytes.ToLower(f), []byte("tota"))
+		namesLine := i == first || beginsWithWord(key, f, fields) || bytes.Contains(key, f) && bytes.Contains(bytes.ToLower(f), []byte("tota"))
 		if namesLine && totalLabel.Match(f) {
 			return slices.ContainsFunc(fields, isAmount)
 		}
@@ -210,9 +210,13 @@ func (e *entries) beginsAnotherFile() bool {
 	return e.mayBeHeader() && !slices.ContainsFunc(e.fields, func(f []byte) bool { return shapeOf(f) == number })
 }
 
-func beginsWithWord(key, word []byte) bool {
+// beginsWithWord takes an underscore for the word's end only if another of the fields follows it.
+func beginsWithWord(key, word []byte, fields [][]byte) bool {
 	rest, begins := bytes.CutPrefix(key, word)
+	if rest, joined := bytes.CutPrefix(rest, []byte("_")); joined {
+		return begins && slices.ContainsFunc(fields, func(f []byte) bool { return len(f) > 0 && bytes.HasPrefix(rest, f) })
+	}
 	return begins && !wordGoesOn.Match(rest)
 }
 
-var wordGoesOn = regexp.MustCompile(`^\w`)
+var wordGoesOn = regexp.MustCompile(`^[\pL\pN]`)

@@ -135,7 +135,7 @@ func (j *Job) save(c checkpoint) error {
 // end removes the progress file of a job that has finished, and otherwise says how to go on.
 func (j *Job) end(err error) error {
 	switch {
-	case j.ProgressFile == "", errors.Is(err, errChanged):
+	case j.ProgressFile == "", errors.Is(err, errChanged), errors.Is(err, errMended):
 		return err
 	case errors.Is(err, errTooOld), errors.Is(err, errAllBad): // To resume would use the same timestamp, or flags.
 		return errors.Join(err, os.Remove(j.ProgressFile))
