@@ -276,8 +276,8 @@ func TestBugAStandbyLosesItsNotesToANamesakeAtTheSameAddress(t *testing.T) {
 func TestBugNoRetainedReadingReturnsWithARespeltKeyOrALostFilter(t *testing.T) {
 	t.Parallel()
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-	settle := func(messages int, flags string) {
-		b := r.bridge("%s", mosquitto.commandFor("--client-id tern --topic vans/+ "+flags))
+	settle := func(messages int, filter, device string) {
+		b := r.bridge("ingest mqtt readings --broker %s --client-id tern --topic vans/+ --topic %s --key %s#{time}", mosquitto.addr, filter, device)
 		b.until("all is settled", func() bool { return b.written() == messages })
 		b.stop()
 	}
@@ -286,14 +286,15 @@ func TestBugNoRetainedReadingReturnsWithARespeltKeyOrALostFilter(t *testing.T) {
 	mosquitto.stop()
 	mosquitto.restart()
 	r.send(mosquitto.publisherTo("vans/", false), "van", 1, "queued") // So the packet IDs differ after the kill.
-	settle(2, "--topic fleet/+")
+	settle(2, "fleet/+", "{device}")
 	testkit.Equal(t, "the readings at first", r.having("x"), 1)
 	r.tern("delete readings truck0" + nineInKey).exits(0)
 	mosquitto.Kill()
 	mosquitto.restart()
-	settle(1, "--topic fleet/+")
+	settle(1, "fleet/+", "{device}")
 	testkit.Equal(t, "the readings once the broker has lost the filter", r.having("x"), 0)
-	settle(1, "--topic fleet/# --key {device:text}#{time}")
+	r.send(mosquitto.publisherTo("vans/", false), "van", 1, "later")
+	settle(2, "fleet/#", "{device:text}")
 	testkit.Equal(t, "the readings once the key is respelt", r.having("x"), 0)
 }
 
