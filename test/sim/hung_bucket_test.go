@@ -38,3 +38,38 @@ func TestATableStaysSmallWhileTheOffsiteBucketHangs(t *testing.T) {
 		}
 	})
 }
+
+func TestBugMergesThatWaitForAHungCopyTakeAllWorkers(t *testing.T) {
+	t.Parallel()
+	simulateSites(t, calm(), onRequest, func(s *sites) {
+		ctx, rows := s.within(3*serviceLimit), []byte("abcdefghij")
+		flush := func(table string, rows []byte) {
+			for _, row := range rows {
+				s.must(s.admin.Table(table).Put(s.within(4*time.Second), []byte{row}, "f", nil, nil))
+			}
+			s.must(s.admin.Flush(s.within(4*time.Second), table))
+		}
+		for _, name := range []string{"copied", "other"} {
+			s.must(s.admin.CreateTable(ctx, tern.Schema{Name: name, Families: []tern.Family{{Name: "f"}}}))
+		}
+		for _, row := range rows[1:] {
+			s.must(s.admin.Split(ctx, "copied", []byte{row}))
+		}
+		flush("copied", rows)
+		s.syncFiles()
+		defer s.holdFetches()()
+		_, err := s.admin.RestoreOffsite(ctx, "restored", "copied", time.Now().Add(time.Second), tern.RestoreOptions{})
+		s.must(err)
+		s.must(s.admin.Move(ctx, "other", []byte("a"), s.servers[0].Name))
+		for _, row := range rows {
+			s.must(s.admin.Move(ctx, "restored", []byte{row}, s.servers[0].Name))
+		}
+		defer s.bucket.Fail(failing(world.BucketHangs))()
+		for range 14 {
+			flush("restored", rows)
+		}
+		for range 30 {
+			flush("other", rows[:1])
+		}
+	})
+}

@@ -150,6 +150,21 @@ func (t *Tablet) currentNeed() *need {
 func (m *Manager) compactInBackground() {
 	var running sync.WaitGroup
 	defer running.Wait()
+	start := func(batch []*Tablet, workers *atomic.Int32) bool {
+		if len(batch) == 0 {
+			return false
+		}
+		workers.Add(1)
+		running.Go(func() {
+			_, err := m.compact(batch, false)
+			if m.group.Report("compacting", err); err != nil {
+				_ = backoff.Sleep(m.ctx, failurePause)
+			}
+			workers.Add(-1)
+			m.compactDue.Raise()
+		})
+		return true
+	}
 	replan := time.NewTicker(replanEvery)
 	defer replan.Stop()
 	for {
@@ -164,26 +179,19 @@ func (m *Manager) compactInBackground() {
 			return
 		}
 		for int(m.merges.Load()) < m.cfg.Workers {
-			batch := m.reserveNeediest(m.merges.Load() == 0 || m.hurried.Load())
-			if len(batch) == 0 {
+			if !start(m.reserveNeediest(m.merges.Load() == 0 || m.hurried.Load(), false), &m.merges) {
 				break
 			}
-			m.merges.Add(1)
-			running.Go(func() {
-				_, err := m.compact(batch, false)
-				if m.group.Report("compacting", err); err != nil {
-					_ = backoff.Sleep(m.ctx, failurePause)
-				}
-				m.merges.Add(-1)
-				m.compactDue.Raise()
-			})
+		}
+		if m.unfetchedMerges.Load() == 0 {
+			start(m.reserveNeediest(true, true), &m.unfetchedMerges)
 		}
 	}
 }
 
 // reserveNeediest picks the tablets for one round of compaction. Rounds run side by
 // side only if they must: together they would take the cores from requests.
-func (m *Manager) reserveNeediest(evenMild bool) (batch []*Tablet) {
+func (m *Manager) reserveNeediest(evenMild, unfetched bool) (batch []*Tablet) {
 	type candidate struct {
 		*Tablet
 		*need
@@ -191,7 +199,7 @@ func (m *Manager) reserveNeediest(evenMild bool) (batch []*Tablet) {
 	var candidates, failed []candidate
 	for t := range m.group.All() {
 		switch n := t.currentNeed(); {
-		case n.bytes == 0 || t.merging.running() || !evenMild && n.depth < pressingDepth:
+		case n.bytes == 0 || t.merging.running() || !evenMild && n.depth < pressingDepth || unfetched != (t.unfetched.Load() > 0):
 		case t.merging.failed.Load():
 			failed = append(failed, candidate{t, n})
 		default:
@@ -364,7 +372,7 @@ func (r *Revision) takeMerged(results []pendingCompaction) (changed bool) {
 // mergingHasTime reports whether nothing waits for merging, and no other round runs.
 func (m *Manager) mergingHasTime(batch []*Tablet) bool {
 	pressing := slices.ContainsFunc(batch, func(t *Tablet) bool { return t.depth.Load() >= pressingDepth })
-	return !pressing && m.merges.Load() == 1 && !m.hurried.Load()
+	return !pressing && m.merges.Load() <= 1 && !m.hurried.Load()
 }
 
 // Backlog judges how far merging is behind, tells the tablets how large a merge

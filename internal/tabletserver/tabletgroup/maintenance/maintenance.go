@@ -72,9 +72,11 @@ type Manager struct {
 
 	compactDue notify.Signal
 	merges     atomic.Int32 // How many rounds of background compaction are running.
-	hurried    atomic.Bool  // Their backlog is long, or writers are being held back.
-	pushback   atomic.Bool  // As in wire.Settings.
-	pacer      *pacing.Pacer
+	// unfetchedMerges counts apart the one round of tablets that still read an off-site copy, since its bucket may hang.
+	unfetchedMerges atomic.Int32
+	hurried         atomic.Bool // Their backlog is long, or writers are being held back.
+	pushback        atomic.Bool // As in wire.Settings.
+	pacer           *pacing.Pacer
 
 	tieringTurn  *semaphore.Weighted // Of one. It is taken before any tablet is reserved for a compaction.
 	tieringCheck notify.Signal
@@ -127,7 +129,7 @@ func (m *Manager) Review() {
 }
 
 // Busy reports whether a compaction is running, so that the backlog needs to be followed.
-func (m *Manager) Busy() bool { return m.merges.Load() > 0 }
+func (m *Manager) Busy() bool { return m.merges.Load()+m.unfetchedMerges.Load() > 0 }
 
 // Changed follows each change to the group's set of tablets, or to their rows.
 func (m *Manager) Changed() {
