@@ -952,3 +952,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2533](2533-b533-totals-before-an-underscore.md) B533: totals passed if an underscore followed them in the key
 - [2534](2534-b534-a-header-that-swaps-cases.md) B534: a second header that swapped V and v passed for a repeat
 - [2553](2553-b553-merges-waited-for-a-hung-copy.md) B553: merges that waited for a hung off-site copy took all workers
+- [2563](2563-b563-two-changed-tests-were-wrong.md) B563: two tests that were changed after they failed had been wrong
