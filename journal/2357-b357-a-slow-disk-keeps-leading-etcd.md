@@ -12,7 +12,7 @@ Partly by reading. etcd's leader sends heartbeats between its syncs, so it goes 
 
 That of B356, which ends the race. On a crowded machine the test's recovery then took 25 to 32 s in four runs, and with the earlier program it had not ended after 60 s.
 
-The slow member still leads etcd, so each step of a recovery waits for its syncs.
+The slow member still led etcd, which under load was not enough: see [B548](2548-b548-a-slow-member-went-on-leading-etcd.md).
 
 ## Test
 

@@ -953,3 +953,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2534](2534-b534-a-header-that-swaps-cases.md) B534: a second header that swapped V and v passed for a repeat
 - [2553](2553-b553-merges-waited-for-a-hung-copy.md) B553: merges that waited for a hung off-site copy took all workers
 - [2563](2563-b563-two-changed-tests-were-wrong.md) B563: two tests that were changed after they failed had been wrong
+- [2548](2548-b548-a-slow-member-went-on-leading-etcd.md) B548: a master with a slow disk went on leading

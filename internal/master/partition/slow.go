@@ -40,31 +40,31 @@ func timeRead(ctx context.Context, reg *registry.Registry) (time.Duration, error
 // WatchLatency returns true once etcd is always slow for the leader, whose name is self, and another master would do better.
 // Otherwise it returns false at the end of the term.
 func WatchLatency(servers *servermgr.Manager, self string) (slow bool) {
+	var masters *registry.Mirror[registry.Leader] // Once they are needed, etcd may be too slow to list them.
+	if backoff.Until(servers.Ctx, func() (err error) { masters, err = servers.Registry.MirrorMasters(servers.Ctx); return err }) != nil {
+		return false
+	}
 	var reads []time.Duration // The slow ones in a row.
 	for outdone := false; backoff.Sleep(servers.Ctx, reachEvery/reachRounds) == nil; {
-		took, err := timeRead(servers.Ctx, servers.Registry)
+		took, _ := timeRead(servers.Ctx, servers.Registry) // One that has timed out is slow too.
 		switch reads = append(reads, took); {
-		case err != nil || took < slowRead:
+		case took < slowRead:
 			reads, outdone = nil, false
 			_ = backoff.Sleep(servers.Ctx, reachEvery/2)
 		case outdone: // And not because etcd has just become prompt for all.
 			return true
 		case len(reads) == reachRounds:
-			reads, outdone = nil, anyPrompter(servers, self, slices.Min(reads)/prompterBy)
+			reads, outdone = nil, anyPrompter(servers, masters.All(), self, slices.Min(reads)/prompterBy)
 		}
 	}
 	return false
 }
 
 // anyPrompter reports whether another master reads from etcd within a limit, and reaches as much as the leader does.
-func anyPrompter(servers *servermgr.Manager, self string, limit time.Duration) bool {
+func anyPrompter(servers *servermgr.Manager, masters []registry.Leader, self string, limit time.Duration) bool {
 	ctx, cancel := context.WithTimeout(servers.Ctx, 4*control.ReachTimeout) // For four round trips and a probe.
 	defer cancel()
-	masters, err := servers.Registry.Masters(ctx)
-	if err != nil {
-		return false
-	}
-	masters = slices.DeleteFunc(masters, func(m registry.Leader) bool { return m.Name == self })
+	masters = slices.DeleteFunc(slices.Clone(masters), func(m registry.Leader) bool { return m.Name == self })
 	n := needsOf(servers, servers.All())
 	return slices.Contains(parallel.Map(len(masters)+1, masters, func(m registry.Leader) bool {
 		if took, err := etcdLatency.Call(ctx, servers.Pool, m.Addr, &rpc.None{}); err != nil || *took > limit {

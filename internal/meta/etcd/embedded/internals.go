@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3"
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -175,9 +176,12 @@ func senderOf(request *http.Request, server *etcdserver.EtcdServer) (_ *membersh
 	return sender, run
 }
 
-// serveStatus gives that of the member which this process started last. etcd offers no other way to it.
-func serveStatus(w http.ResponseWriter) {
-	if status := expvar.Get("raft.status"); status != nil {
-		_, _ = io.WriteString(w, status.String())
-	}
+// publishedStatus is that of the member which this process started last. etcd offers no other way to it.
+var publishedStatus = expvar.Get("raft.status").(expvar.Func)
+
+func serveStatus(w http.ResponseWriter) { _, _ = io.WriteString(w, publishedStatus.String()) }
+
+func ownStatus() raft.Status {
+	status, _ := publishedStatus().(raft.Status)
+	return status
 }

@@ -163,6 +163,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	}
 	m.server.Store(m.etcd.Server)
 	go m.handOverAfterFreezes(pulseEvery)
+	go m.handOverIfSlow()
 	if err = c.syncNames(); err == nil {
 		err = m.awaitReady(ctx, fromOwnData)
 	}
