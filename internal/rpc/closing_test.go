@@ -105,7 +105,7 @@ func TestBugACallThatAStoppingNodeNeverAcceptedIsUnknown(t *testing.T) {
 	defer pool.Close()
 	sent := make(chan struct{})
 	go func() {
-		defer listener.Close()
+		defer func() { _ = listener.Close() }()
 		select {
 		case <-sent:
 		case <-time.After(10 * time.Second): // A caller may wait to be accepted.

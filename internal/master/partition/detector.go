@@ -50,11 +50,7 @@ func Watch(servers *servermgr.Manager, self string) (blind bool) {
 	var missedFor map[ids.Incarnation]int // For how many rounds in a row the leader has missed each server.
 	for suspicions, blindRounds := map[string]suspicion{}, 0; backoff.Sleep(servers.Ctx, reachEvery) == nil; {
 		members := servers.All()
-		unpolled := slices.DeleteFunc(slices.Clone(members), (*servermgr.Member).Answering)
 		last = callAround(servers, members, last)
-		for _, m := range members {
-			m.Distant.Store(slices.Contains(unpolled, m) && last.reachedByMost(m.Incarnation))
-		}
 		verdicts, before, shunned := last.judge(), suspicions, map[string]string{}
 		suspicions = map[string]suspicion{}
 		for _, m := range members {
@@ -179,6 +175,7 @@ func catalogersOf(servers *servermgr.Manager) (catalogers []*servermgr.Member) {
 // callAround makes one round. A server's witnesses are the next that answer the leader, directly or through another.
 func callAround(servers *servermgr.Manager, members []*servermgr.Member, last round) round {
 	r := round{servers: len(members), catalogers: map[ids.Incarnation]bool{}, missed: map[probeResult]bool{}, lacking: map[ids.Incarnation]string{}}
+	unpolled := slices.DeleteFunc(slices.Clone(members), (*servermgr.Member).Answering)
 	full := last.sound%control.FullProbeRounds == 0
 	catalogers := catalogersOf(servers)
 	for _, m := range catalogers {
@@ -233,10 +230,18 @@ func callAround(servers *servermgr.Manager, members []*servermgr.Member, last ro
 	}
 	calls.Go(func() { r.missesANode, r.missesStorage = missesStorage(servers, full) })
 	calls.Wait()
+	r.noteDistant(members, unpolled)
 	if !r.missesANode && !slices.Contains(slices.Collect(maps.Values(r.missed)), true) {
 		r.sound = last.sound + 1
 	}
 	return r
+}
+
+// noteDistant is told which of the members were not Answering when the round began.
+func (r round) noteDistant(members, unpolled []*servermgr.Member) {
+	for _, m := range members {
+		m.Distant.Store(slices.Contains(unpolled, m) && r.reachedByMost(m.Incarnation))
+	}
 }
 
 // askWitness returns which of some addresses a member misses, or nil if it does not say, and whether the leader misses the member.
