@@ -19,7 +19,8 @@ The first attempt compared each member with what had been sent. A slow leader al
 
 ## Test
 
-`accidents.TestBugAMasterWithASlowDiskHoldsUpRecovery` now also requires another leader of etcd. `sim.TestBugALeaderWhoseReadsTimeOutGoesOnLeading` and `embedded.TestALeaderHandsOverOnlyToAVoterWithAFasterDisk` are new.
+`accidents.TestBugAMasterWithASlowDiskGoesOnLeadingEtcd`, `sim.TestBugALeaderWhoseReadsTimeOutGoesOnLeading` and `embedded.TestALeaderHandsOverOnlyToAVoterWithAFasterDisk`.
+The first began as one more check in B357's test, and passed without the fix: with syncs of 600 ms the lead moves anyway.
 The case that showed it served again after 1 to 3 s in four runs, with syncs of 300 to 900 ms.
 
 ## Cost
