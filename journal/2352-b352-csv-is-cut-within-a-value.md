@@ -14,6 +14,8 @@ CSV goes to the socket in whole lines, up to 3,500 bytes at a time, and only whe
 
 Given up for a break in the network or a proxy, and for longer lines. There the text can end after any byte. RFC 4180 lets the last line lack its end, so a line that is cut just after its last comma is valid, whatever is quoted. Always quoting the value would leave that cut, and one between two doubled quotation marks, and would change the output that the manual shows. Only another column would show it, which would break the programs that read these five. The missing last chunk shows every break.
 
+An import could refuse a last line without its end, as it does from a pipe. But editors save sound files so, and other readers of the cut text would gain nothing.
+
 ## Test
 
 `e2e.TestBugCSVEndsWithinAValueIfItsServerDies`. `TestBugCSVThatIsCutWithinAPieceParses` is the expected failure for the rest.

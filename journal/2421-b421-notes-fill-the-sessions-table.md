@@ -12,6 +12,8 @@ The table of sessions has the same limit, and a note for each message lasts 7 da
 
 None yet, but the error now names the cause and the cure. Without a limit, any writer could store without bound. To go on without notes would let the standby undo corrections, and a full table takes no record that its notes have a gap.
 
+The bridge could give the standby up, and delete its notes. But the limit goes by measured files, so it would wait for a compaction that its token cannot ask for, and the standby could no longer use its queue. That choice is left to a person.
+
 ## Test
 
 `ingest.TestBugNotesForAnAbsentStandbyFillTheTableOfSessions`, which is expected to fail.

@@ -14,11 +14,11 @@ Bodies of up to 1 MiB use the room of chunked ones, and so do not queue for that
 
 Spooling was ruled out: a table server need have no disk.
 
-An independent test then found that four retrying uploads of 16 MB at 70 kB/s evict each other in turn. None was written in 400 s. That is open.
+An independent test then found that four retrying uploads of 16 MB at 70 kB/s evict each other in turn. None was written in 400 s. Now the first to fall behind is spared while it brings anything, so they finish one after another.
 
 ## Test
 
-`httpapi.TestBugSlowUploadsBlockAllOthers`.
+`httpapi.TestBugSlowUploadsBlockAllOthers` and `TestBugSlowUploadsThatAreRetriedAllFinish`.
 
 ## Cost
 

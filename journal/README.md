@@ -954,3 +954,9 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2553](2553-b553-merges-waited-for-a-hung-copy.md) B553: merges that waited for a hung off-site copy took all workers
 - [2563](2563-b563-two-changed-tests-were-wrong.md) B563: two tests that were changed after they failed had been wrong
 - [2548](2548-b548-a-slow-member-went-on-leading-etcd.md) B548: a master with a slow disk went on leading
+- [2511](2511-b511-curl-through-an-http2-proxy.md) B511: curl cannot write through an HTTP/2 proxy
+- [2512](2512-b512-a-stock-client-without-keepalive.md) B512: a stock client without keepalive hangs when its gateway moves
+- [2515](2515-b515-garbage-outlasts-weekly-reboots.md) B515: garbage outlasted its bounds under weekly reboots
+- [2516](2516-b516-points-were-judged-by-row.md) B516: the promise check judged points row by row
+- [2513](2513-b513-one-tablet-stops-all-points.md) B513: one tablet stops all off-site points
+- [2514](2514-b514-a-fast-log-stops-all-points.md) B514: a log that outruns its uploads stops all off-site points

@@ -30,12 +30,21 @@ func startOffsite() (finish func()) {
 		../versitygw --port %s --access "$AWS_ACCESS_KEY_ID" --secret "$AWS_SECRET_ACCESS_KEY" \
 			--quiet --keep-alive posix --sidecar "$PWD/sidecar" "$PWD/s3" >%s/bucket.log 2>&1 &`,
 		*work, bucketAddr, *outDir)
+	must(46, "table", "create", stepsTable, "f:versions=1")
 	insist("starting the off-site copy", func() error { // The short history has the copy collected all the time.
 		return command("offsite", "start", "http://"+bucketAddr+"/far/check", "--every", "3s", "--history", "2m")
 	})
 	running, stop := context.WithCancel(context.Background())
 	var restorer sync.WaitGroup
-	restorer.Go(func() { restorePoints(running) })
+	restorer.Go(func() { writeSteps(running) })
+	restorer.Go(func() {
+		restorePoints(running, rowsTable, func(name string, began time.Duration) { audit(name, "point", began, now()) })
+	})
+	restorer.Go(func() {
+		restorePoints(running, stepsTable, func(name string, _ time.Duration) {
+			insist("scanning "+name, func() error { return auditSteps(anyClient(), name) })
+		})
+	})
 	return func() {
 		stop()
 		restorer.Wait()
@@ -43,20 +52,20 @@ func startOffsite() (finish func()) {
 	}
 }
 
-// restorePoints keeps bringing back the newest point of the rows, as another table of the same cluster.
-func restorePoints(running context.Context) {
+// restorePoints keeps bringing back the newest point of a table, as another of the same cluster.
+func restorePoints(running context.Context, table string, judge func(name string, began time.Duration)) {
 	for rest(running, 8*time.Second) {
 		name, began := fmt.Sprint("point-", serial.Add(1)), now()
 		if command("offsite", "sync") != nil {
 			count("waits for a point that failed")
 			continue
 		}
-		if err := command("offsite", "restore", rowsTable, name, "--before", "2200-01-01T00:00:00Z"); err != nil {
+		if err := command("offsite", "restore", table, name, "--before", "2200-01-01T00:00:00Z"); err != nil {
 			count("restores of a point that failed")
 			log.Print("    ", err)
 			continue
 		}
-		audit(name, "point", began, now())
+		judge(name, began)
 		administer("dropping "+name, tern.ErrNotFound, func(ctx context.Context, c *tern.Client) error { return c.DropTable(ctx, name) })
 	}
 }
@@ -88,7 +97,7 @@ func loseSite(*blow) {
 	}
 	defer c.Close()
 	log.Printf("    the copy was %v old, and the new site served after %.1f s", age, (now() - lost).Seconds())
-	if err := errors.Join(readWholeBy(c, rowsTable, "new site", covered, lost), auditFinalsBefore(c, covered)); err != nil {
+	if err := errors.Join(readWholeBy(c, rowsTable, "new site", covered, lost), auditFinalsBefore(c, covered), auditSteps(c, stepsTable)); err != nil {
 		broken(95, "reading the new site: %v", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/budget"
@@ -27,12 +28,17 @@ const (
 )
 
 // bodies is the room for those of requests, from before they are read until they are answered. Parsed, they take a few times as much.
-type bodies struct{ modest, large *room }
+type bodies struct {
+	modest, large *room
+	// straggler is the one upload that need not keep the least pace. Otherwise slow ones that are retried would evict each other for ever.
+	straggler *atomic.Pointer[call]
+}
 
 func newBodies() bodies {
 	return bodies{
-		modest: newRoom("bytes of requests", shares{24 * modestBytes, 16 * modestBytes, 4 * modestBytes, 16 * modestBytes}, maxSilence+maxUpload),
-		large:  newRoom("bytes of large requests", shares{3 * maxBodyBytes, 2 * maxBodyBytes, maxBodyBytes / 4, 2 * maxBodyBytes}, maxSilence+maxUpload),
+		straggler: new(atomic.Pointer[call]),
+		modest:    newRoom("bytes of requests", shares{24 * modestBytes, 16 * modestBytes, 4 * modestBytes, 16 * modestBytes}, maxSilence+maxUpload),
+		large:     newRoom("bytes of large requests", shares{3 * maxBodyBytes, 2 * maxBodyBytes, maxBodyBytes / 4, 2 * maxBodyBytes}, maxSilence+maxUpload),
 	}
 }
 
@@ -48,6 +54,7 @@ func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int6
 	} else if r.ContentLength <= modestBytes {
 		steps[1].room = b.modest
 	}
+	defer b.straggler.CompareAndSwap(c, nil)
 	var body bytes.Buffer
 	for _, next := range steps {
 		if max(r.ContentLength, int64(body.Len())) > limit {
@@ -66,7 +73,7 @@ func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int6
 		}
 		err := c.transfer(http.NewResponseController(w).SetReadDeadline, func() error {
 			defer c.sender.Arrived()
-			_, err := body.ReadFrom(&upload{io.LimitReader(r.Body, next.size+1-int64(body.Len())), c, next.size, time.Now().Add(maxSilence)})
+			_, err := body.ReadFrom(&upload{io.LimitReader(r.Body, next.size+1-int64(body.Len())), c, b.straggler, next.size, time.Now().Add(maxSilence)})
 			return err
 		})
 		switch {
@@ -85,13 +92,17 @@ func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int6
 // upload is a body whose call has stalled if nothing comes, or it has fallen behind the least pace.
 type upload struct {
 	io.Reader
-	call *call
-	size int64
-	due  time.Time // What has come is enough until then.
+	call      *call
+	straggler *atomic.Pointer[call]
+	size      int64
+	due       time.Time // What has come is enough until then.
 }
 
 func (u *upload) Read(p []byte) (int, error) {
 	left := min(maxSilence, time.Until(u.due))
+	if left < maxSilence/2 && (u.straggler.CompareAndSwap(nil, u.call) || u.straggler.Load() == u.call) {
+		left = maxSilence
+	}
 	u.call.caller.Expect(left, 0)
 	u.call.sender.Expect(left, 0)
 	n, err := u.Reader.Read(p)

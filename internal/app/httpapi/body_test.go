@@ -132,3 +132,26 @@ func TestBugALimitedTokenEvictsItsOwnWrite(t *testing.T) {
 		})
 	}
 }
+
+// B472. Each takes four minutes, and three fit.
+func TestBugSlowUploadsThatAreRetriedAllFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+		defer cancel()
+		b := newBodies()
+		var uploads sync.WaitGroup
+		for range 5 {
+			uploads.Go(func() {
+				err := error(errMadeWay)
+				for ; errors.Is(err, errMadeWay); time.Sleep(time.Second) {
+					c := newCall(ctx)
+					err = receiveLargest(c, b, nil, slowBody{c.ctx, 35_000, time.Second / 2})
+				}
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		uploads.Wait()
+	})
+}

@@ -1,9 +1,7 @@
 package filegc
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -20,8 +18,6 @@ const (
 	vouchWaitLimit = 3 * time.Second
 	// longestHoldStep is the most of a hold that goes uncounted when the leader changes.
 	longestHoldStep = time.Minute
-	// maxDueFiles keeps a registry.Due within 150 KB.
-	maxDueFiles = 8192
 )
 
 // holding applies the hold to one round's garbage.
@@ -61,15 +57,14 @@ func (c *Collector) writtenSinceBoot(f ids.File, hold registry.Hold) bool {
 	return f.Writer > hold.Through && heard && w.First != 0 && w.First <= f.Seq && f.Seq < w.Next
 }
 
-// listDue follows a whole round. Once the last list has gone, it lists the largest garbage that is held, so
+// listDue follows a whole round. Once the last list has gone, it lists the garbage that is held, so
 // that a cluster which keeps rebooting still gets its room back, within two holds.
 func (c *Collector) listDue(ctx context.Context, h *holding) error {
 	if h.dueLeft || len(h.held) == 0 {
 		return nil
 	}
-	largest := slices.SortedFunc(maps.Keys(h.held), func(a, b ids.File) int { return cmp.Compare(h.held[b], h.held[a]) })
 	due := registry.Due{At: h.Passed + h.Left, Files: map[ids.Incarnation][]uint64{}}
-	for _, f := range largest[:min(len(largest), maxDueFiles)] {
+	for f := range h.held {
 		due.Files[f.Writer] = append(due.Files[f.Writer], f.Seq)
 	}
 	for _, seqs := range due.Files {

@@ -291,6 +291,10 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.claimed = map[ids.Volume]offsite.Source{}
+	atStart, err := r.Registry.TablesAt(ctx, registry.Ready)
+	if err != nil {
+		return nil, err
+	}
 	var why error
 	for began := time.Now(); ; {
 		for _, server := range r.Servers.All() {
@@ -306,6 +310,7 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 		if err != nil {
 			return nil, cmp.Or(why, err)
 		}
+		tables = withoutLatecomers(tables, atStart, parts)
 		tablets, late := cover(tables, parts)
 		if len(late) == 0 {
 			return r.describe(ctx, tables, parts, tablets)
@@ -386,6 +391,24 @@ func (r *round) heard() (parts []control.ShippedPart, failure error) {
 		}
 	}
 	return parts, failure
+}
+
+// withoutLatecomers leaves out the tables that are newer than the round, unless all are shipped, since a stream of those would put the point off for ever.
+// If a table has gone meanwhile, it leaves out none: its rows may live on only in a backup, or in a table that was restored from it.
+func withoutLatecomers(tables, atStart []schema.Table, parts []control.ShippedPart) []schema.Table {
+	present, wanted := map[ids.Table]bool{}, map[ids.Table]bool{}
+	for _, table := range tables {
+		present[table.ID] = true
+	}
+	for _, table := range atStart {
+		if wanted[table.ID] = true; !present[table.ID] {
+			return tables
+		}
+	}
+	if _, late := cover(tables, parts); len(late) == 0 {
+		return tables
+	}
+	return slices.DeleteFunc(slices.Clone(tables), func(table schema.Table) bool { return !wanted[table.ID] })
 }
 
 // cover counts the tablets that the parts have of the tables, and describes the first ranges that they lack.

@@ -7,6 +7,7 @@ package registry
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -37,16 +38,58 @@ func (d Due) Has(f ids.File) bool {
 	return found
 }
 
+// duePartFiles keeps a duePart within 200 KB. A writer's Seqs lie close together, so it usually has a tenth of that.
+const duePartFiles = 8192
+
+// duePart is some of a Due's files of one writer. It holds by itself, so a list need not be stored at one stroke.
+type duePart struct {
+	At     time.Duration
+	Writer ids.Incarnation
+	Steps  []uint64 // From zero to the first Seq, and on to each next.
+}
+
 // Due returns the latest list, or an empty one.
 func (r *Registry) Due(ctx context.Context) (Due, error) {
-	due, _, err := get[Due](ctx, r, keyspace.DueKey)
+	parts, err := list[duePart](ctx, r, keyspace.DuePrefix)
+	due := Due{Files: map[ids.Incarnation][]uint64{}}
+	for _, part := range parts {
+		due.At = max(due.At, part.At)
+		seq := uint64(0)
+		for _, step := range part.Steps {
+			seq += step
+			due.Files[part.Writer] = append(due.Files[part.Writer], seq)
+		}
+	}
+	for _, seqs := range due.Files {
+		slices.Sort(seqs)
+	}
+	if err == nil && len(parts) == 0 {
+		due, _, err = get[Due](ctx, r, keyspace.DueKey)
+	}
 	return due, err
 }
 
-// SetDue replaces the list.
+// SetDue replaces the list. If it fails, some of the new one may stand.
 func (r *Registry) SetDue(ctx context.Context, due Due) error {
-	_, err := r.kv.Txn(ctx, nil, put(keyspace.DueKey, due))
-	return err
+	if _, err := r.kv.Txn(ctx, nil, kv.Op{Key: keyspace.DueKey}, kv.Op{Key: keyspace.DuePrefix, Prefix: true}); err != nil {
+		return err
+	}
+	var puts []kv.Op
+	for writer, all := range due.Files {
+		for seqs := range slices.Chunk(all, duePartFiles) {
+			steps := slices.Clone(seqs)
+			for i := 1; i < len(seqs); i++ {
+				steps[i] -= seqs[i-1]
+			}
+			puts = append(puts, put(fmt.Sprint(keyspace.DuePrefix, len(puts)), duePart{due.At, writer, steps}))
+		}
+	}
+	for some := range slices.Chunk(puts, kv.MaxBytes/(200<<10)) {
+		if _, err := r.kv.Txn(ctx, nil, some...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Boot is one run of a master's machine.

@@ -19,8 +19,9 @@ const (
 	ClusterKey  = Root + "cluster"
 	SequenceKey = Root + "sequence"
 
-	BootsKey = Root + "boots"
-	DueKey   = Root + "due"
+	BootsKey  = Root + "boots"
+	DueKey    = Root + "due" // The whole list, from before DuePrefix.
+	DuePrefix = Root + "due/"
 
 	BucketKey     = Root + "bucket"
 	MarkKey       = Root + "mark"
