@@ -21,7 +21,8 @@ func (a *app) putCommand() *cobra.Command {
 		Example: `  tern put readings truck-7#0900 r:speed=61 r:fuel=0.8
   tern put readings '\x00\x07' 'r:raw=\xca\xfe' --timestamp 2027-01-15T08:00:00Z`,
 	}
-	when := cmd.Flags().String("timestamp", "", "an RFC 3339 `TIME`, microseconds since 1970, or a number with a unit such as 1800000000s (default: the server's time)")
+	when := cmd.Flags().String("timestamp", "",
+		"an RFC 3339 `TIME`, microseconds since 1970, or a number with a unit such as 1800000000s (default: the server's time)")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		key, keyErr := keys.Unescape(args[1])
 		timestamp, timeErr := parseTimestamp(*when)
@@ -85,7 +86,8 @@ func (a *app) addCommand() *cobra.Command {
 		Example: `  tern table create usage bytes=sum peak=max
   tern add usage truck-7 bytes:sent=1400 peak:speed=61 --timestamp 2027-01-15T00:00:00Z`,
 	}
-	when := cmd.Flags().String("timestamp", "0", "of the cells: an RFC 3339 `TIME`, microseconds since 1970, or a number with a unit; needed if a family has an age limit")
+	when := cmd.Flags().String("timestamp", "0",
+		"of the cells: an RFC 3339 `TIME`, microseconds since 1970, or a number with a unit; needed if a family has an age limit")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		key, keyErr := keys.Unescape(args[1])
 		timestamp, timeErr := parseTimestamp(*when)
