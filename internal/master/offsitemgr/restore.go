@@ -110,7 +110,7 @@ func (m *Manager) importCluster(ctx context.Context, source registry.Source) err
 	return m.AsLeader.ChangeSource(ctx, source.Volume, func(s *registry.Source) { s.Origin.Imported = true })
 }
 
-// newestTokens returns those of the copy's newest point, so that none comes back that was revoked. It falls back on the next if that is damaged.
+// newestTokens returns those of the copy's newest point, so that none comes back that was revoked. If that is damaged, it returns none.
 func (in *importer) newestTokens(ctx context.Context) ([]registry.Token, error) {
 	for name, err := range in.folder.Points(ctx) {
 		if err != nil {
@@ -121,10 +121,14 @@ func (in *importer) newestTokens(ctx context.Context) ([]registry.Token, error) 
 		} else if name.String() > in.source.Original { // It is older.
 			break
 		}
-		if newer, err := in.folder.Point(ctx, name.String()); err == nil {
-			return newer.Tokens, nil
-		} else if !errs.Is(err, errs.Corrupt) {
+		switch newest, err := in.folder.Point(ctx, name.String()); {
+		case errs.Is(err, errs.Corrupt):
+			in.Log.Warn("no token is restored, since only the newest point says which are revoked: create them again", "event", "admin", "error", err)
+			return nil, nil
+		case err != nil:
 			return nil, err
+		default:
+			return newest.Tokens, nil
 		}
 	}
 	return nil, errs.New(errs.Unreachable, "%s lists neither %s nor a later point, so the present tokens are not known", in.folder.URL, in.source.Original)
