@@ -2,7 +2,6 @@ package tabletgroup
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -73,13 +72,19 @@ const flushTurn = 15 * time.Second
 
 // FlushSome is Flush, but begins no file after flushTurn. The master orders the rest again, and so sees that a long flush is getting further.
 func (tg *Group) FlushSome(ctx context.Context, tablets []wire.Location) ([]int, error) {
-	turn, cancel := context.WithTimeout(ctx, flushTurn)
-	defer cancel()
-	done, err := tg.Flush(turn, tablets)
-	if len(done) > 0 && ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
-		return done, nil
+	var done []int
+	for from, began := 0, time.Now(); from < len(tablets) && time.Since(began) < flushTurn; {
+		to := from + tg.oneFlush(tablets[from:])
+		flushed, err := tg.Flush(ctx, tablets[from:to])
+		for _, i := range flushed {
+			done = append(done, from+i)
+		}
+		if err != nil {
+			return done, err
+		}
+		from = to
 	}
-	return done, err
+	return done, nil
 }
 
 // Alter makes the tablets follow a table's definition, unless they have a later one.
@@ -120,11 +125,12 @@ func (tg *Group) Discard(table ids.Table) error {
 // It returns the indexes of those for which f succeeded.
 func (tg *Group) each(ctx context.Context, tablets []wire.Location, f func([]*tabletState) error) (done []int, _ error) {
 	for from := 0; from < len(tablets); {
+		to := from + tg.oneFlush(tablets[from:])
+		batch, indexes := tg.lockAllUnless(ctx.Done(), tablets[from:to])
 		if err := ctx.Err(); err != nil {
+			unlock(batch)
 			return done, err
 		}
-		to := from + tg.oneFlush(tablets[from:])
-		batch, indexes := tg.lockAll(tablets[from:to])
 		err := f(batch)
 		for i, tab := range batch {
 			// A tablet that was abandoned still has its old row.
@@ -153,10 +159,15 @@ func (tg *Group) oneFlush(tablets []wire.Location) (n int) {
 
 // lockAll locks those of the tablets that are here, and returns their indexes too.
 func (tg *Group) lockAll(tablets []wire.Location) (batch []*tabletState, indexes []int) {
+	return tg.lockAllUnless(nil, tablets)
+}
+
+// lockAllUnless is lockAll, but may pass over any tablet once abandoned is closed.
+func (tg *Group) lockAllUnless(abandoned <-chan struct{}, tablets []wire.Location) (batch []*tabletState, indexes []int) {
 	var last *tabletState
 	for i := range tablets {
 		tab := tg.find(&tablets[i])
-		if tab == nil || last != nil && compareTablets(last, tab) >= 0 || !tab.Lock() {
+		if tab == nil || last != nil && compareTablets(last, tab) >= 0 || !tab.LockUnless(abandoned) {
 			continue
 		}
 		if tg.find(&tablets[i]) != tab { // Its epoch rose during the wait.

@@ -117,9 +117,16 @@ func Compare(a, b *Tablet) int {
 }
 
 // Lock takes the change lock, unless the tablet has gone.
-func (t *Tablet) Lock() bool {
-	t.changing <- struct{}{}
-	return t.keepLock()
+func (t *Tablet) Lock() bool { return t.LockUnless(nil) }
+
+// LockUnless is Lock, but leaves the queue and fails if abandoned is closed.
+func (t *Tablet) LockUnless(abandoned <-chan struct{}) bool {
+	select {
+	case t.changing <- struct{}{}:
+		return t.keepLock()
+	case <-abandoned:
+		return false
+	}
 }
 
 // tryLock is Lock, but fails instead of waiting.
