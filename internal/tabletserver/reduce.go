@@ -122,7 +122,7 @@ func (r *reduction) prepare(account *charge.Account) (err error) {
 	r.options = tablet.ScanOptions{Once: request.Once, Wanted: request.Filter.Bounds()}
 	switch {
 	case request.Reduction == wire.CountRows:
-		r.folder.Reducer, r.options.Once = &r.counter, true // Which also makes it bulk work.
+		r.folder.Reducer = &r.counter
 	case request.Reduction == wire.LastRows:
 		r.folder.Reducer, r.options.Reverse = r.last, true
 	case request.Reduction == wire.BucketSeries && request.Series != nil:
@@ -195,6 +195,9 @@ func (r *reduction) reduceRange(ctx context.Context, rows keys.Range, left []key
 	here := rows.Intersect(r.snapshot.Tablet)
 	if r.options.Reverse {
 		return r.lastRow(ctx, rows, here, r.likelyEnd(ctx, here, left))
+	}
+	if r.request.Reduction == wire.CountRows { // It is bulk work and spares the cache, unless its next range needs the same indexes.
+		r.options.Once = r.request.Once || len(left) == 1 || !r.beginsIn(r.snapshot, left[1])
 	}
 	if r.bucketer != nil && r.request.Spare > 0 && len(r.request.Ranges) == 1 {
 		if cuts := r.snapshot.ScanCuts(ctx, here, r.options, min(r.request.Spare, maxCuts), leastPartBytes); len(cuts) > 0 {
