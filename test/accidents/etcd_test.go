@@ -4,8 +4,11 @@ package accidents
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -40,10 +43,7 @@ func startOutsideEtcd(c *cluster) (stop func()) {
 	return stop
 }
 
-// An outside etcd is restored from a snapshot, and its revision rises past the lost one before Tern
-// starts. That is what `etcdutl snapshot restore --bump-revision` does, and so does any other user.
-func TestOutsideEtcdRestoredWithAHigherRevision(t *testing.T) {
-	t.Parallel()
+func clusterWithAnOutsideEtcd(t *testing.T) (*cluster, func()) {
 	c := newRig(t, "")
 	stopEtcd := startOutsideEtcd(c)
 	c.members = slices.Concat([]string{"master1"}, threeStores, []string{"server1"})
@@ -53,6 +53,14 @@ func TestOutsideEtcdRestoredWithAHigherRevision(t *testing.T) {
 	c.must("founding the cluster", c.within(timeout, func() error { return c.tern("init") }))
 	c.must("starting the cluster", c.within(timeout, c.check))
 	c.fill("t")
+	return c, stopEtcd
+}
+
+// An outside etcd is restored from a snapshot, and its revision rises past the lost one before Tern
+// starts. That is what `etcdutl snapshot restore --bump-revision` does, and so does any other user.
+func TestOutsideEtcdRestoredWithAHigherRevision(t *testing.T) {
+	t.Parallel()
+	c, stopEtcd := clusterWithAnOutsideEtcd(t)
 	stopEtcd()
 	c.snapshot("etcd")
 
@@ -100,4 +108,31 @@ func TestMasterDiesWhileItJoins(t *testing.T) {
 	load.mustProgress()
 	load.stop()
 	c.mustSurvive()
+}
+
+func TestBugNoCommandSaysThatAnOutsideEtcdWasRefused(t *testing.T) {
+	t.Parallel()
+	c, stopEtcd := clusterWithAnOutsideEtcd(t)
+	stopEtcd()
+	c.snapshot("etcd")
+	stopEtcd = startOutsideEtcd(c)
+	c.restart("server1")
+	c.mustServe()
+	c.fill("u")
+	c.wait(2 * time.Second)
+	stopEtcd()
+	c.unmount("etcd")
+	c.rollBack("etcd")
+	startOutsideEtcd(c)
+
+	saysWhy := func() error {
+		if said := fmt.Sprint(c.tern("status", "--timeout", "2s")); !strings.Contains(said, "which the masters lack") {
+			return errors.New(said)
+		}
+		return nil
+	}
+	c.must("asking the master that ran meanwhile", c.within(timeout, saysWhy))
+	c.restart("master1")
+	c.wait(3 * time.Second)
+	c.must("asking one that has started since", c.within(timeout, saysWhy))
 }

@@ -98,7 +98,10 @@ func (m *masterNode) runWithOutsideEtcd(ctx context.Context) error {
 		}
 	}
 	reg, err := m.await(ctx, m.follow(store, continuity.FollowerConfig{Tallies: true, CopyMeant: m.config.ConfirmCopy}))
-	if err != nil {
+	if errors.Is(err, continuity.ErrRefused) { // Callers are told why meanwhile. A person may put etcd right, or remove the objector.
+		_ = backoff.Sleep(ctx, continuity.ProposeAgainAfter)
+		return fmt.Errorf("%w: %w", continuity.ErrStartAgain, err)
+	} else if err != nil {
 		return err
 	}
 	return m.serve(ctx, reg, nil, nil, datadir.PlaceWithout(m.Etcd))

@@ -20,7 +20,7 @@ func (m *masterNode) answerCalls(ctx context.Context) {
 		if m.stalled() { // Also if it has served: a storage node or another master may have proposed the timeline.
 			return withoutStores, nil
 		}
-		if serving := m.serving.Load(); serving != nil {
+		if serving := m.serving.Load(); serving != nil && m.follower.Load().Refused() == nil {
 			return serving, nil
 		}
 		return nil, m.notServing()

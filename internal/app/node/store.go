@@ -60,6 +60,9 @@ func RunStore(ctx context.Context, c StoreConfig) error {
 		if err != nil {
 			return err
 		}
+		if remembered.Cluster == "" {
+			n.Log.Info("this node has joined a cluster", "cluster-id", n.follower.Load().ClusterID())
+		}
 		n.background(func(ctx context.Context) {
 			reg.SaveRecords(ctx, n.Name, n.Log, records.save)
 		})

@@ -38,8 +38,8 @@ const (
 	checkEveryWithoutDisk = 5 * time.Second
 	// checkPause bounds the checks that callers can cause.
 	checkPause = 5 * time.Millisecond
-	// proposeAgainAfter leaves the masters that caused a refusal time to roll back.
-	proposeAgainAfter = 10 * time.Second
+	// ProposeAgainAfter leaves the masters that caused a refusal time to roll back.
+	ProposeAgainAfter = 10 * time.Second
 	// giveUpAfter is how long a node with no disk keeps to its history while every master that answers has gone on without it.
 	giveUpAfter = 10 * time.Second
 	// strayTimeout is how long a storage node that starts asks its masters in turn, before it dials them all again.
@@ -297,7 +297,7 @@ func (f *Follower) check(ctx context.Context, s followerState) followerState {
 		s.err = fmt.Errorf("the masters have no cluster, and 'tern init' was refused, since %s", masters.Objection)
 	case masters.State == timeline.Refused:
 		s.refused, s.err = &masters, fmt.Errorf("%w: %s", ErrRefused, masters.Objection)
-		if f.Tallies && s.followed.Current != 0 && time.Since(s.proposedAt) > proposeAgainAfter {
+		if f.Tallies && s.followed.Current != 0 && time.Since(s.proposedAt) > ProposeAgainAfter {
 			// A master that is starting gives up. One that was running asks again: a person may have removed the objector.
 			s.proposedAt = time.Now()
 			_ = f.raw.ProposeAfter(ctx, masters, timeline.Restart)
@@ -538,6 +538,9 @@ func (f *Follower) Barred() bool { return f.last.Load().barred }
 
 // Refused returns the masters' Identity, if the latest check found their timeline refused.
 func (f *Follower) Refused() *registry.Identity { return f.last.Load().refused }
+
+// ClusterID returns that of the node's cluster, or "" until it has one.
+func (f *Follower) ClusterID() string { return f.last.Load().cluster }
 
 // HasCluster reports whether a store has records of the node's own cluster. It reports false until the node has one.
 func (f *Follower) HasCluster(ctx context.Context, store kv.Store) bool {
