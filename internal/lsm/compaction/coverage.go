@@ -17,6 +17,7 @@ type Coverage map[ids.File]fileCoverage
 type fileCoverage struct {
 	sectionBytes int64  // Of the sections whose first row is in some slice.
 	cuts         uint64 // Has a hash of each cut end of a slice. Two slices that meet there cancel out.
+	longest      int64  // The size of the longest section that a slice is in.
 	old          bool   // A slice in it is old, and has no other reason to be rewritten or to expire.
 }
 
@@ -31,6 +32,7 @@ func (all Coverage) Add(c tablet.Contents, watermark int64, wanted func(ids.File
 			continue
 		}
 		f := all[s.Section.File]
+		f.longest = max(f.longest, s.Section.Length)
 		if s.CutStart {
 			f.cuts += hashCut(s, s.Range.Start)
 		} else {
@@ -52,4 +54,10 @@ func hashCut(s *tablet.Slice, key []byte) uint64 {
 func (all Coverage) Overdue(file ids.File, sectionBytes int64) bool {
 	f := all[file]
 	return f.old && (f.sectionBytes < sectionBytes || f.cuts != 0)
+}
+
+// Deserted reports whether a file has several sections, and the tablet that had the start of one has left it.
+func (all Coverage) Deserted(file ids.File, sectionBytes int64) bool {
+	f, used := all[file]
+	return used && max(f.sectionBytes, f.longest) < sectionBytes
 }

@@ -27,13 +27,14 @@ const (
 
 // Sparse is a file that is mostly dead.
 type Sparse struct {
-	File ids.File
-	Live float64 // The share that slices still have.
+	File  ids.File
+	Live  float64 // The share that slices still have.
+	Purge bool    `cbor:",omitempty"` // It may hold what a person has had compacted away, so every tablet is to leave it now.
 }
 
 // IsSparse judges a file of some size, in which all slices together have live bytes.
 func IsSparse(file ids.File, size, live int64) (Sparse, bool) {
-	s := Sparse{file, float64(live) / float64(size+1)}
+	s := Sparse{File: file, Live: float64(live) / float64(size+1)}
 	return s, s.Live < sparseForIdle && size-live >= minSparseBytes
 }
 

@@ -73,6 +73,8 @@ type Config struct {
 	Pause time.Duration // The least time between two rounds.
 	Boot  registry.Boot
 	Hold  time.Duration // See DefaultHold.
+	// Compactions counts the tables that have been compacted on request.
+	Compactions func() int64
 }
 
 // Collector is safe for concurrent use.
@@ -97,12 +99,15 @@ type Collector struct {
 	condemned map[ids.File]time.Time
 	// writers has what the servers of this term have last said of their files' names. Only collect uses it.
 	writers map[ids.Incarnation]*control.WritingReply
+	// purging has the shared files that may hold what a requested compaction has removed, as of purgedAfter of those. Only collect uses them.
+	purging     map[ids.File]bool
+	purgedAfter int64
 }
 
 // Start collects for the rest of the term, with at least a pause between two rounds.
 func Start(term *lead.Term, servers *servermgr.Manager, k *replication.Manager, config Config) *Collector {
 	c := &Collector{Term: term, Config: config, began: time.Now(), serverMgr: servers, replicationMgr: k,
-		heard: map[heardFrom]bool{}, condemned: map[ids.File]time.Time{}}
+		heard: map[heardFrom]bool{}, condemned: map[ids.File]time.Time{}, purging: map[ids.File]bool{}}
 	c.writers = map[ids.Incarnation]*control.WritingReply{}
 	c.last.Store(new(wire.Collection))
 	c.Repeat("collecting garbage", c.Pause, c.collect)
@@ -180,10 +185,11 @@ func (c *Collector) collect(ctx context.Context) error {
 	var rest time.Duration
 	var leftOver error
 	hold := &holding{held: map[ids.File]int64{}}
+	compactions := c.Compactions()
 	for _, span := range c.replicationMgr.Spans(ctx) {
 		_ = backoff.Sleep(ctx, rest) // If ctx has ended, the next step says so.
 		began := time.Now()
-		err := c.collectSpan(ctx, span, &round, hold)
+		err := c.collectSpan(ctx, span, &round, hold, compactions > c.purgedAfter)
 		if errors.Is(err, files.ErrMayBeCopy) { // The status says so. The spans of the bucket come last.
 			hold.dueLeft = true // For all that this round can tell.
 			break
@@ -199,10 +205,11 @@ func (c *Collector) collect(ctx context.Context) error {
 		round.HeldBytes, round.HeldFor = round.HeldBytes+size, hold.Left
 	}
 	c.last.Store(&round)
+	c.purgedAfter = compactions
 	return cmp.Or(c.listDue(ctx, hold), backoff.Sleep(ctx, rest), leftOver)
 }
 
-func (c *Collector) collectSpan(ctx context.Context, span replication.Span, round *wire.Collection, hold *holding) error {
+func (c *Collector) collectSpan(ctx context.Context, span replication.Span, round *wire.Collection, hold *holding, compacted bool) error {
 	listed, sizes, err := c.replicationMgr.List(ctx, span)
 	marked := time.Now()
 	var holdKnown bool
@@ -229,6 +236,7 @@ func (c *Collector) collectSpan(ctx context.Context, span replication.Span, roun
 		return err
 	}
 	c.noteLosses(span, sizes, needed.files)
+	c.notePurges(span, sizes, needed, compacted)
 	candidates = slices.DeleteFunc(candidates, func(f ids.File) bool {
 		_, live := needed.files[f]
 		return live || membership.Sealed[f.Writer] && needed.owners[f.Writer]
@@ -430,6 +438,19 @@ func sourceOf(clone registry.Table) string {
 	return clone.Backup.Table
 }
 
+// notePurges brings c.purging up to date. Nothing records whose a dead section was, so after a compaction every file with one counts.
+func (c *Collector) notePurges(span replication.Span, sizes map[ids.File]int64, needed survey, compacted bool) {
+	maps.DeleteFunc(c.purging, func(f ids.File, _ bool) bool {
+		_, live := needed.files[f]
+		return span.Contains(f) && !live
+	})
+	for file, size := range sizes {
+		if compacted && needed.coverage.Deserted(file, size-storefmt.TrailerBytes) {
+			c.purging[file] = true
+		}
+	}
+}
+
 // sparseFiles returns those that a few slices keep from being deleted. One that has held dead
 // rows for too long is reported to have nothing live, so that busy tablets leave it too.
 func (c *Collector) sparseFiles(span replication.Span, sizes map[ids.File]int64, needed survey) map[ids.File]compaction.Sparse {
@@ -441,8 +462,8 @@ func (c *Collector) sparseFiles(span replication.Span, sizes map[ids.File]int64,
 		return sparse
 	}
 	for file, live := range needed.files {
-		if live < pinnedBytes && needed.coverage.Overdue(file, sizes[file]-storefmt.TrailerBytes) {
-			sparse[file] = compaction.Sparse{File: file}
+		if live < pinnedBytes && (c.purging[file] || needed.coverage.Overdue(file, sizes[file]-storefmt.TrailerBytes)) {
+			sparse[file] = compaction.Sparse{File: file, Purge: c.purging[file]}
 		} else if s, ok := compaction.IsSparse(file, sizes[file], live); ok {
 			sparse[file] = s
 		}

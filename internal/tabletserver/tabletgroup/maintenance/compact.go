@@ -97,16 +97,20 @@ func (m *compactionState) sparseFiles(in func(ids.Volume) bool) []ids.File {
 
 // RewriteSparse has the tablets copy their slices out of files that are mostly dead.
 func (m *Manager) RewriteSparse(sparse []compaction.Sparse) {
-	live := map[ids.File]float64{}
+	live, purged := map[ids.File]float64{}, map[ids.File]float64{}
 	for _, s := range sparse {
-		live[s.File] = s.Live
+		if live[s.File] = s.Live; s.Purge {
+			purged[s.File] = s.Live
+		}
 	}
 	full := m.cfg.Log.OutOfRoom()
 	for t := range m.group.All() {
 		if t.Replaying {
 			continue
 		}
-		if files := compaction.SparseFiles(t.Data.Contents(), t.Data.Horizon(), full || t.Meter.Unwritten() >= idleFlush, live); len(files) > 0 {
+		contents, horizon := t.Data.Contents(), t.Data.Horizon()
+		files := compaction.SparseFiles(contents, horizon, full || t.Meter.Unwritten() >= idleFlush, live)
+		if files = append(files, compaction.SparseFiles(contents, horizon, true, purged)...); len(files) > 0 {
 			t.merging.rewriteSparse.Store(&files)
 			t.merging.cramped.Store(full)
 			t.merging.stale.Store(true)

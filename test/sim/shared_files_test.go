@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+)
+
+func TestBugACompactionLeavesDeletedBytesInASharedFile(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*stage){
+		"beside it": func(*stage) {},
+		"moved away": func(st *stage) {
+			st.must(st.admin.Move(st.within(serviceLimit), "other", []byte("a"), st.receiver.Name))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				const secret = "zZq8#kP2!vX9$mW4&"
+				ctx := st.within(serviceLimit)
+				for _, table := range []string{"other", "third"} {
+					st.must(st.admin.CreateTable(ctx, tern.Schema{Name: table, Families: []tern.Family{{Name: "f"}}}))
+				}
+				st.must(st.admin.Move(ctx, "other", []byte("a"), st.owner.Name))
+				st.must(st.admin.Table("other").Put(ctx, []byte("a"), "f", nil, []byte("kept")))
+				st.put("a", secret)
+				st.must(st.admin.Compact(ctx, "third")) // Each server then flushes all its tablets together.
+				time.Sleep(10 * time.Second)
+				shared := st.rows(notes)[0].Contents.Slices[0].Section.File
+				if st.rows("other")[0].Contents.Slices[0].Section.File != shared || st.fileWith([]byte(secret)) == "" {
+					t.Fatal("the value is in no shared file")
+				}
+				meanwhile(st)
+				st.must(st.admin.Table(notes).Delete(ctx, []byte("a")))
+				st.must(st.admin.Compact(ctx, notes))
+				time.Sleep(40 * time.Second)
+				if file := st.fileWith([]byte(secret)); file != "" {
+					t.Errorf("the deleted value is still in %s", file)
+				}
+				if rows, err := st.admin.Table("other").Count(st.within(serviceLimit), tern.All()); rows != 1 {
+					t.Errorf("the other table has %d rows: %v", rows, err)
+				}
+			})
+		})
+	}
+}
