@@ -960,3 +960,11 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2516](2516-b516-points-were-judged-by-row.md) B516: the promise check judged points row by row
 - [2513](2513-b513-one-tablet-stops-all-points.md) B513: one tablet stops all off-site points
 - [2514](2514-b514-a-fast-log-stops-all-points.md) B514: a log that outruns its uploads stops all off-site points
+- [2554](2554-b554-a-damaged-point-brought-back-tokens.md) B554: a damaged point brought back revoked tokens
+- [2555](2555-b555-backups-and-deleted-rows.md) B555: a backup's read and long stretches of deleted rows
+- [2556](2556-b556-abandoned-orders-queued.md) B556: abandoned orders queued for a tablet's lock
+- [2557](2557-b557-declared-lost-while-starting.md) B557: a storage node was declared lost while it handed in notes
+- [2558](2558-b558-a-count-of-many-keys.md) B558: a count of many single keys timed out on slow storage
+- [2559](2559-b559-merges-waited-for-the-off-site-copy.md) B559: merges that waited for the off-site copy held up other tables
+- [2560](2560-b560-a-refused-outside-etcd.md) B560: no command said that an outside etcd was refused
+- [2561](2561-b561-deleted-bytes-in-shared-files.md) B561: `tern compact` left deleted bytes in shared files

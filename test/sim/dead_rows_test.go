@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"context"
 	"fmt"
+	"io/fs"
 	"testing"
+	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
@@ -64,3 +67,31 @@ func TestBugAScanCannotPassOneHugeDeletedRow(t *testing.T) {
 		testkit.Equal(st.t, "the count", count, 1)
 	})
 }
+
+// B555. Its answer is silent for longer than a scan's may be.
+func TestABackupIsReadPastALongStretchOfDeletedRows(t *testing.T) {
+	testkit.Slow(t)
+	onStage(t, calm(), func(st *stage) {
+		value := noise(900_000)
+		var deletes tern.Batch
+		for i := range 100 {
+			st.put(fmt.Sprint("a", i), value)
+			deletes.Add(fmt.Append(nil, "a", i), tern.DeleteRow())
+		}
+		st.put("b", "live")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		defer st.always(world.Tardy, step(nil, string(storerpc.Read), nil))()
+		st.must(st.admin.Table(notes).Write(st.within(serviceLimit), &deletes))
+		_, err := st.admin.CreateBackup(st.ctx, "kept", notes, time.Time{})
+		st.must(err)
+		job := &tern.Copy{Place: nowhere{}}
+		st.must(st.admin.CopyOut(st.ctx, "kept", job))
+		testkit.Equal(st.t, "the cells", job.Cells.Load(), 1)
+	})
+}
+
+// nowhere is a tern.Place that keeps nothing.
+type nowhere struct{}
+
+func (nowhere) Put(context.Context, string, []byte) error        { return nil }
+func (nowhere) Get(context.Context, string, int) ([]byte, error) { return nil, fs.ErrNotExist }
