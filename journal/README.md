@@ -965,6 +965,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2556](2556-b556-abandoned-orders-queued.md) B556: abandoned orders queued for a tablet's lock
 - [2557](2557-b557-declared-lost-while-starting.md) B557: a storage node was declared lost while it handed in notes
 - [2558](2558-b558-a-count-of-many-keys.md) B558: a count of many single keys timed out on slow storage
-- [2559](2559-b559-merges-waited-for-the-off-site-copy.md) B559: merges that waited for the off-site copy held up other tables
 - [2560](2560-b560-a-refused-outside-etcd.md) B560: no command said that an outside etcd was refused
 - [2561](2561-b561-deleted-bytes-in-shared-files.md) B561: `tern compact` left deleted bytes in shared files

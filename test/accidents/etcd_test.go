@@ -126,7 +126,7 @@ func TestBugNoCommandSaysThatAnOutsideEtcdWasRefused(t *testing.T) {
 	startOutsideEtcd(c)
 
 	saysWhy := func() error {
-		if said := fmt.Sprint(c.tern("status", "--timeout", "2s")); !strings.Contains(said, "which the masters lack") {
+		if said := fmt.Sprint(c.tern("status", "--timeout", "2s")); !strings.Contains(said, "refuses to serve from these records") {
 			return errors.New(said)
 		}
 		return nil
