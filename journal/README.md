@@ -967,3 +967,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2558](2558-b558-a-count-of-many-keys.md) B558: a count of many single keys timed out on slow storage
 - [2560](2560-b560-a-refused-outside-etcd.md) B560: no command said that an outside etcd was refused
 - [2561](2561-b561-deleted-bytes-in-shared-files.md) B561: `tern compact` left deleted bytes in shared files
+- [2565](2565-b565-a-byte-order-mark-in-a-secret.md) B565: a byte order mark was taken for part of a token or password
+- [2564](2564-b564-a-stopping-bridge-skipped-the-check-of-case.md) B564: a bridge that was stopped at once skipped the check of case

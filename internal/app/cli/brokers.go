@@ -41,7 +41,7 @@ func addBrokerLogin(cmd *cobra.Command) *brokerLogin {
 func (l *brokerLogin) password() (string, error) {
 	password := os.Getenv(brokerPasswordVariable)
 	if l.passwordFile != "" {
-		text, err := os.ReadFile(l.passwordFile)
+		text, err := readText(l.passwordFile)
 		if err != nil {
 			return "", fmt.Errorf("--password-file: %w", err)
 		}

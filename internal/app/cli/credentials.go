@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/rpc/certs"
@@ -45,7 +47,7 @@ func (f *credentialFlags) load(c tern.Credentials) (_ tern.Credentials, err erro
 	token, given := os.LookupEnv(tokenVariable)
 	source := "$" + tokenVariable
 	if f.flags.Changed("token-file") || f.tokenFile != "" {
-		text, err := os.ReadFile(f.tokenFile)
+		text, err := readText(f.tokenFile)
 		if err != nil {
 			return c, fmt.Errorf("--token-file: %w", err)
 		}
@@ -57,4 +59,13 @@ func (f *credentialFlags) load(c tern.Credentials) (_ tern.Credentials, err erro
 	}
 	c.Token = cmp.Or(token, c.Token)
 	return c, nil
+}
+
+// readText returns a file as UTF-8, without the byte order mark that Notepad and PowerShell write.
+func readText(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	}
+	return text, err
 }

@@ -34,3 +34,20 @@ func TestBugAnEmptyTokenActsAsTheAdmin(t *testing.T) {
 	testkit.Check(t, os.Unsetenv(tokenVariable))
 	expect("admin")
 }
+
+// B565.
+func TestBugAByteOrderMarkIsTakenForPartOfASecret(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "secret")
+	for _, content := range []string{"\ufeffab\r\n", "\xff\xfea\x00b\x00\r\x00\n\x00", "\xfe\xff\x00a\x00b", "ab"} {
+		testkit.Check(t, os.WriteFile(file, []byte(content), 0o600))
+		var f credentialFlags
+		flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+		f.add(flags)
+		testkit.Check(t, flags.Parse([]string{"--token-file", file}))
+		got, err := f.load(tern.Credentials{})
+		testkit.Check(t, err)
+		password, err := (&brokerLogin{username: "u", passwordFile: file}).password()
+		testkit.Check(t, err)
+		testkit.Equal(t, "the token and the password", got.Token+" "+password, "ab ab")
+	}
+}

@@ -126,6 +126,8 @@ type Bridge struct {
 	decoders sync.Pool
 	lag      lag
 	session  *Session // Nil unless the broker is MQTT's.
+	// uncompared says that it was told to stop before it had read the table's columns. It then writes nothing.
+	uncompared atomic.Bool
 
 	// Only the round under way uses these.
 	lanes      [lanes]lane
@@ -154,6 +156,7 @@ func New(ctx context.Context, o Options) (*Bridge, error) {
 	b.waitLog.Interval, b.badLog.Interval, b.badLog.First = logEvery, logEvery, 10
 	o.Mapping.CompareWith(ctx, o.Client.Table(o.Table), family.Name, func(read func() error) error {
 		b.lag.await(time.Now())
+		defer func() { b.uncompared.Store(ctx.Err() != nil) }()
 		return backoff.While(ctx, func(err error) bool {
 			b.logWait(err)
 			return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, tern.ErrUnavailable)
@@ -261,6 +264,9 @@ func (b *Bridge) settle(ctx context.Context, decoded <-chan *flight, write func(
 		r := round{first}
 		for len(r) < roundFlights && len(decoded) > 0 {
 			r = append(r, <-decoded)
+		}
+		if b.uncompared.Load() {
+			return errStopped
 		}
 		b.lag.await(first.received)
 		if err := write(ctx, r); err != nil {
