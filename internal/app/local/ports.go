@@ -11,7 +11,6 @@ import (
 	"strconv"
 
 	"github.com/terntables/tern/internal/app/node/datadir"
-	"github.com/terntables/tern/internal/base/backoff"
 )
 
 const (
@@ -45,9 +44,7 @@ func (p *ports) reserve(port int) error {
 
 // require reserves a port for which no other will do.
 func (p *ports) require(ctx context.Context, port int) error {
-	ctx, cancel := context.WithTimeout(ctx, datadir.ReleaseWait)
-	defer cancel()
-	err := backoff.Until(ctx, func() error { return p.reserve(port) })
+	err := datadir.AwaitRelease(ctx, func() error { return p.reserve(port) })
 	if op, ok := errors.AsType[*net.OpError](err); ok {
 		return fmt.Errorf("cannot use port %d (%w)", port, op.Err)
 	}

@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"github.com/terntables/tern/internal/app/node/datadir"
-	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/rpc"
 )
 
@@ -32,12 +31,9 @@ func (n *node) listen(ctx context.Context, flag, addr string) (net.Listener, err
 	if err := checkAddrs(flag, addr); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, datadir.ReleaseWait)
-	defer cancel()
 	var listener net.Listener
-	inUse := func(err error) bool { return errors.Is(err, syscall.EADDRINUSE) }
-	err := backoff.While(ctx, inUse, func() (err error) { listener, err = rpc.TCP{}.Listen(addr); return err })
-	if inUse(err) {
+	err := datadir.AwaitRelease(ctx, func() (err error) { listener, err = rpc.TCP{}.Listen(addr); return err })
+	if errors.Is(err, syscall.EADDRINUSE) {
 		return nil, fmt.Errorf("the address %s is already in use: stop what is using it, or choose another with --%s", addr, flag)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: give --%s an address of this machine", err, flag)

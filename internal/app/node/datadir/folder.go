@@ -12,17 +12,11 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/terntables/tern/internal/base/atomicfile"
-	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/meta/timeline"
 )
-
-// ReleaseWait is how long a process that was just killed may take to let go of
-// its folder and its ports. A restart waits that long before it gives up.
-const ReleaseWait = 2 * time.Second
 
 // Folder is a folder that this process holds. It is not safe for concurrent use.
 type Folder struct {
@@ -76,9 +70,7 @@ func ClaimLabelled(ctx context.Context, path, role string) (_ *Folder, name stri
 }
 
 func (f *Folder) claim(ctx context.Context, owner string) error {
-	ctx, cancel := context.WithTimeout(ctx, ReleaseWait)
-	defer cancel()
-	err := backoff.Until(ctx, func() error { return syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) })
+	err := AwaitRelease(ctx, func() error { return syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) })
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		return fmt.Errorf("the folder %s is in use by another tern process: stop that one, or choose another --dir", f.Path)
 	} else if err != nil {
