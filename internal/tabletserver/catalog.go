@@ -23,10 +23,12 @@ import (
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
 
-// One catalog.List returns about this much, having looked at no more than so many rows.
+// One catalog.List returns about this much, having looked at no more than so many rows and bytes.
+// A page that outlasts its call is asked for again, and so never comes.
 const (
-	listBytes = 2 << 20
-	listRows  = 50_000
+	listBytes     = 2 << 20
+	listRows      = 50_000
+	listSeenBytes = 8 << 20
 )
 
 // bulkLookUp is how many tablets a look-up must ask for to be answered from incarnation.locations.
@@ -129,17 +131,17 @@ func tableKeys(ofCatalog keys.Range, table ids.Table) (within keys.Range) {
 
 func (s *server) list(ctx context.Context, request *catalog.ListRequest) (*catalog.ListReply, error) {
 	reply := new(catalog.ListReply)
-	size, rows := 0, 0
+	size, rows, seen := 0, 0, 0
 	return reply, s.walk(ctx, &wire.LocateRequest{Table: request.Table, Key: request.Range.Start},
 		func(head *catalog.Head, stored []byte) bool {
-			if !request.Skip.Has(head) {
+			if seen += len(stored); !request.Skip.Has(head) {
 				if request.Skip.Bodies {
 					stored = catalog.WithoutContents(stored)
 				}
 				reply.Stored, size = append(reply.Stored, slices.Clone(stored)), size+len(stored)
 			}
 			reply.End, rows = head.Range.End, rows+1
-			return keys.CompareEnds(reply.End, request.Range.End) < 0 && size < listBytes && rows < listRows
+			return keys.CompareEnds(reply.End, request.Range.End) < 0 && size < listBytes && rows < listRows && seen < listSeenBytes
 		}, func() {})
 }
 

@@ -44,6 +44,36 @@ func TestTheCatalogIsCutAndSpreadForALargeTableAndRecoveredInParts(t *testing.T)
 	}
 }
 
+// B550. The master asks for outlines, and skips the rows that are served. Such a page is small, however much was read for it.
+func TestBugAPageOfTheCatalogReadsAnyNumberOfBytes(t *testing.T) {
+	r := start(t, clustertest.Options{Servers: 1})
+	settings, err := r.client.Settings(r.ctx)
+	r.must(err)
+	settings.Automatic = false
+	r.must(r.client.SetSettings(r.ctx, settings))
+	bounds := cuts(1200, 1) // A row has two of these keys, so that all have over 9 MiB.
+	for i := range bounds {
+		bounds[i] = append(bounds[i], make([]byte, cell.MaxRowKeyBytes-len(bounds[i]))...)
+	}
+	r.create("t", bounds...)
+	c := r.catalog()
+	rows := r.rows(c, "t")
+	for _, skip := range []catalog.Skip{{Bodies: true}, {Owners: []ids.Incarnation{rows[0].Owner.Incarnation}}} {
+		page, err := catalog.List.Call(r.ctx, r.pool, c.Roots()[0].Owner.Addr, &catalog.ListRequest{Table: rows[0].Table, Skip: skip})
+		r.must(err)
+		read := 0
+		for _, row := range rows[:slices.IndexFunc(rows, func(row catalog.Row) bool { return slices.Equal(row.Range.End, page.End) })] {
+			read += len(row.Encode())
+		}
+		if read > 8<<20 {
+			t.Errorf("with %+v, one page has read %d bytes before its last row", skip, read)
+		}
+	}
+	if outlines, _, err := c.Outlines(r.ctx, rows[0].Table, catalog.Skip{Bodies: true}); len(outlines) != len(rows) {
+		t.Errorf("the pages have %d rows of %d: %v", len(outlines), len(rows), err)
+	}
+}
+
 func TestACheckFindsJustWhatIsUnservedInEachPartOfTheCatalog(t *testing.T) {
 	const tablets = 8192 + 100
 	r := start(t, clustertest.Options{Servers: 2})

@@ -114,6 +114,7 @@ func TestBugCopyWithLargeFamiliesCannotComeIn(t *testing.T) {
 // Here the copy is interrupted, and its draft is made anew with many tablets, as if it had split while it was loaded.
 func TestBugACopyThatHasSplitIsRefusedItsLargeRules(t *testing.T) {
 	testkit.Slow(t)
+	testkit.OwnCores(t) // The nodes go through 450 MB of rows several times in the minute that a first tablet may take.
 	r := newRig(t)
 	var rule tern.Rule
 	for i := range 63 {
