@@ -12,7 +12,6 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/keys"
@@ -291,12 +290,5 @@ func (l *ledger) verify() {
 	}
 	if len(found) == 0 {
 		l.t.Fatal("nothing was written")
-	}
-}
-
-// What is left of B105 in this package. It shows only with -race.
-func TestBugTheRaceDetectorHasFewerStepsAndMorePatience(t *testing.T) {
-	if modelSteps < 1200 || timeout > 2*time.Minute {
-		testkit.KnownBug(t, 105)("the model test has %d steps, and a test may take %v", modelSteps, timeout)
 	}
 }

@@ -96,8 +96,7 @@ func runOffsiteSchedule(t *testing.T, seed uint64, happened *tally) {
 		time.Sleep(2 * world.Lateness)
 
 		check := func(b *world.Bucket, name offsite.PointName) {
-			site := s.restore(b, offsite.Choice{URL: s.url, Before: name.Ended + 1})
-			s.recorded.require(site, recordedTable, site.offsiteStatus().Restore.Point)
+			site := s.requirePoint(b, s.url, name)
 			if r.IntN(4) == 0 {
 				site.awaitFetched()
 				s.recorded.require(site, recordedTable, site.offsiteStatus().Restore.Point)

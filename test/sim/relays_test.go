@@ -44,23 +44,7 @@ func (tr *trial) callsOf(job func()) map[string]int {
 }
 
 func TestSchedulesThroughRelays(t *testing.T) {
-	first, given := someSeed()
-	count := max(budget()/32, 2)
-	if *runs > 0 {
-		count = *runs
-	} else if given {
-		count = 1
-	}
-	var happened tally
-	t.Cleanup(func() {
-		if t.Logf("in %d schedules from seed %d:\n%v", count, first, &happened); happened.counts[string(wire.RelayWrite)] == 0 {
-			t.Error("no write was relayed")
-		}
-	})
-	for i := range count {
-		seed := first + uint64(i)
-		inParallel(t, fmt.Sprint(seed), func(t *testing.T) { runSchedule(t, seed, true, &happened) })
-	}
+	withSomeSeeds(t, 32, func(t *testing.T, seed uint64, happened *tally) { runSchedule(t, seed, true, happened) }, string(wire.RelayWrite))
 }
 
 func TestOnlySmallSharesOfWideWritesAreRelayed(t *testing.T) {

@@ -103,14 +103,19 @@ func (tr *trial) strike(r *rand.Rand, happened *tally) {
 	for range 3 + r.IntN(8) {
 		time.Sleep(between(r, 0, longestGap))
 		f, lasts := pick(r, kinds), between(r, time.Millisecond, pick(r, []time.Duration{100 * time.Millisecond, 3 * time.Second, longestFault}))
-		whom, end := f.begin(tr, fork(r))
-		tr.diary.add("FAULT: %s: %v, for %v", f.name, whom, lasts.Round(time.Millisecond))
-		happened.add("fault: "+f.name, 1)
-		running.Go(func() {
-			time.Sleep(lasts)
-			tr.diary.add("OVER: %s: %v", f.name, whom)
-			end()
-		})
+		running.Go(tr.inflict(f, lasts, fork(r), happened))
+	}
+}
+
+// inflict begins a fault, and returns a function that lets it last and then ends it.
+func (tr *trial) inflict(f fault, lasts time.Duration, r *rand.Rand, happened *tally) (endure func()) {
+	whom, end := f.begin(tr, r)
+	tr.diary.add("FAULT: %s: %v, for %v", f.name, whom, lasts.Round(time.Millisecond))
+	happened.add("fault: "+f.name, 1)
+	return func() {
+		time.Sleep(lasts)
+		tr.diary.add("OVER: %s: %v", f.name, whom)
+		end()
 	}
 }
 

@@ -23,7 +23,6 @@ import (
 	"github.com/terntables/tern/internal/app/bench/chaos/traffic"
 	"github.com/terntables/tern/internal/app/bench/chaos/verdict"
 	"github.com/terntables/tern/internal/base/backoff"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/clustertest"
@@ -99,6 +98,30 @@ func someSeed() (seed uint64, given bool) {
 		return seed, true
 	}
 	return rand.Uint64N(1e12), false
+}
+
+// withSomeSeeds runs a trial for each share of the budget, and then requires that some things have happened in one or another.
+func withSomeSeeds(t *testing.T, share int, run func(t *testing.T, seed uint64, happened *tally), required ...string) {
+	first, given := someSeed()
+	count := max(budget()/share, 2)
+	if *runs > 0 {
+		count = *runs
+	} else if given {
+		count = 1
+	}
+	var happened tally
+	t.Cleanup(func() {
+		t.Logf("in %d schedules from seed %d:\n%v", count, first, &happened)
+		for _, what := range required {
+			if happened.counts[what] == 0 && !t.Failed() {
+				t.Errorf("no schedule had %s", what)
+			}
+		}
+	})
+	for i := range count {
+		seed := first + uint64(i)
+		inParallel(t, fmt.Sprint(seed), func(t *testing.T) { run(t, seed, &happened) })
+	}
 }
 
 // setting is what a trial is run in.
@@ -305,12 +328,5 @@ func TestBugTheRaceDetectorLeavesOutMostScenarios(t *testing.T) {
 				t.Errorf("a scenario %s was not run", name)
 			}
 		})
-	}
-}
-
-// What is left of B105 in this package. It shows only with -race or -short.
-func TestBugTheRaceDetectorRunsFewerTrials(t *testing.T) {
-	if budget() < runsPerCore {
-		testkit.KnownBug(t, 105)("the budget is %d trials, and a plain run has %d for each core", budget(), runsPerCore)
 	}
 }

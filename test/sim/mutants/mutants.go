@@ -54,6 +54,16 @@ var mutants = []mutant{
 		[]string{"TestAnOldSiteThatWakesKeepsWhatANewOneHasPinned"},
 	},
 	{
+		"release a folder that is still needed", "internal/master/offsitemgr/pins.go",
+		"left, needs[source.Parent] = err, err", "needs[source.Parent] = err",
+		[]string{"TestThreeSitesInARowNeedNoFolderThatTheyHaveReleased"},
+	},
+	{
+		"apply a write that was refused for a full table", "internal/tabletserver/tabletgroup/request.go",
+		"told.Share(e.err), false", "told.Share(e.err), whole && errs.Is(e.err, errs.Precondition)",
+		[]string{"TestASizeLimitThatComesAndGoesAppliesNoRefusedWriteAndLosesNoOther"},
+	},
+	{
 		"collect a backup's files from the off-site copy", "internal/master/offsitemgr/collect.go",
 		"named[offsite.FileObject(f)] = true", "_ = f",
 		[]string{"TestFilesThatOnlyABackupNamesStayInTheCopy"},
@@ -397,7 +407,7 @@ var mutants = []mutant{
 	{
 		"acknowledge a carried record before its sync", "internal/storage/store/carried.go",
 		"bytes := a.segment.acknowledged", "bytes := a.written.Load()",
-		[]string{"TestAPowerCutAtEachMessageOfACarriedWriteLosesNothing"},
+		[]string{"TestAPowerCutAtEachMessageOfACarriedWriteLosesNothing", "TestCarriedWritesOutliveRandomFaultsAndAPowerCut"},
 	},
 	{
 		"append a record twice that came both ways", "internal/storage/store/carried.go",
