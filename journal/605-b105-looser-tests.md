@@ -79,12 +79,16 @@ The trials at full size shared four cores with other tests.
 | `bigtable.TestWideRowIsStreamedAndStartedAgainAfterAFailure` | a tenth of the cells | Tried. It had not ended after 90 s. |
 | `bigtable.TestLargestCell` | a tenth of the bytes, and no cell that is too large | Tried. Alone it passed in 28 s. It was not tried beside the package's other clusters, which share its process and have leases by the real clock. |
 | `bigtable.TestSameAnswersAsGooglesEmulator` | 100 steps, not 1,000 | Not tried. |
+| the reductions of `clustertest`, two tests of cancellations in `bigtable`, and three of the simulation | fewer rounds, callers or cases | Not tried. |
 | `archive.TestACopyHoldsWhatTheBackupDoes` | cells of 100 KiB, not 5 MiB | Tried. It passed in 95 s, where the whole package takes 17. |
 | four tests of memory in `e2e` | skipped | The detector multiplies memory, and slows their writes. |
-| the tests of `registry` that write thousands of stamps | skipped | They have one goroutine. Not tried. |
+| the tests of `continuity` that write thousands of stamps | skipped | They have one goroutine. Not tried. |
 | tests that call `testkit.Slow` | skipped | They take minutes without it. |
 
-`sim.TestBugTheRaceDetectorRunsFewerTrials` and `clustertest.TestBugTheRaceDetectorHasFewerStepsAndMorePatience` are the expected failures. They only compare those packages' limits with the plain ones.
+None was restored. The simulation cannot be: without the detector, `TestSchedules` and `TestEveryStep` take 7,000 CPU-seconds, and with it a trial is about eight times dearer.
+
+CI makes every one of these checks at full size, and with its plain limits, without the detector. `ci.TestEveryTestRunsInFullWithoutTheRaceDetector` requires such a job for each test of the module, with the simulation's whole budget.
+So all that is given up is a race that shows only at full size. That test replaces `sim.TestBugTheRaceDetectorRunsFewerTrials` and `clustertest.TestBugTheRaceDetectorHasFewerStepsAndMorePatience`, expected failures that only compared constants.
 
 ## The skips that were added since 7b6468c
 

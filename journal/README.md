@@ -969,3 +969,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2561](2561-b561-deleted-bytes-in-shared-files.md) B561: `tern compact` left deleted bytes in shared files
 - [2565](2565-b565-a-byte-order-mark-in-a-secret.md) B565: a byte order mark was taken for part of a token or password
 - [2564](2564-b564-a-stopping-bridge-skipped-the-check-of-case.md) B564: a bridge that was stopped at once skipped the check of case
+- [2549](2549-b549-a-killed-process-was-slow-to-end.md) B549: a restart gave up on a killed process that was slow to end
+- [2550](2550-b550-a-page-of-the-catalog-outlasted-its-call.md) B550: a page of the catalog could outlast its call again and again
+- [2551](2551-b551-verdicts-on-tests-that-failed-by-chance.md) B551: verdicts on the tests that failed by chance
+- [2552](2552-b552-random-tests-were-not-kept.md) B552: random tests that held were not kept

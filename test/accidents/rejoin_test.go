@@ -15,6 +15,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/meta/timeline"
 )
 
 // rejoinCutShort restarts master3 in a sound cluster, and cuts all power once that has put its data aside and has some path in its folder.
@@ -216,7 +217,7 @@ func TestBugUndoneStartLeavesARunningMasterBehind(t *testing.T) {
 	c.useMasters("master1", "master3")
 	c.mustServe()
 	c.signal(syscall.SIGCONT, "master2")
-	if err := c.within(30*time.Second, func() error { c.start(threeMasters...); return sameHistory(c) }); err != nil {
+	if err := c.within(30*time.Second, func() error { c.start(threeMasters...); return sameHistory(c, timeline.Confirmed) }); err != nil {
 		t.Errorf("master2 does not catch up, and the error of its /healthz is %v", checkHealth(c, "master2"))
 	}
 }

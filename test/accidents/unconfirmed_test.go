@@ -10,6 +10,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+
+	"github.com/terntables/tern/internal/meta/timeline"
 )
 
 // Two old masters elect each other while no storage node is up to refuse them, and lose power before they can undo that.
@@ -49,7 +51,7 @@ func TestAMasterHangsWhileTheOthersUndoTheirStart(t *testing.T) {
 	c.members = append(c.members, "master3")
 	c.must("catching up", c.within(timeout, func() error {
 		c.start(threeMasters...)
-		return sameHistory(c)
+		return sameHistory(c, timeline.Confirmed)
 	}))
 	c.crash("master1")
 	c.without("master1")
@@ -72,7 +74,7 @@ func restartMastersTogether(c *cluster) {
 			if leftOut() > before {
 				return nil
 			}
-			return sameHistory(c)
+			return sameHistory(c, timeline.Proposed)
 		}))
 		if leftOut() == before {
 			return
@@ -94,8 +96,8 @@ func startFromOwnData(c *cluster, masters ...string) {
 	c.useMasters(masters...)
 }
 
-// sameHistory asks each member of etcd for its own copy of the record of timelines.
-func sameHistory(c *cluster) error {
+// sameHistory asks each member of etcd for its own copy of the record of timelines, of which the last must be in some state.
+func sameHistory(c *cluster, state timeline.State) error {
 	copies := map[string]bool{}
 	for _, master := range threeMasters {
 		client, err := clientv3.New(clientv3.Config{Endpoints: []string{c.addr(master, "--etcd-listen")}, Logger: zap.NewNop()})
@@ -106,6 +108,9 @@ func sameHistory(c *cluster) error {
 		_ = client.Close()
 		if err != nil {
 			return fmt.Errorf("asking %s: %w", master, err)
+		}
+		if len(reply.Kvs) == 0 || !strings.Contains(string(reply.Kvs[0].Value), fmt.Sprintf(`"State":%q`, state)) {
+			return fmt.Errorf("%s has no %s timeline: %v", master, state, reply.Kvs)
 		}
 		copies[fmt.Sprint(reply.Kvs)] = true
 	}

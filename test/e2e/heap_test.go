@@ -72,7 +72,7 @@ func (r *rig) gauge(node local.Node, name string) int64 {
 	return int64(value)
 }
 
-// liveHeap is the median of several readings, since one may meet a passing allocation of 3 to 5 MB.
+// liveHeap is the least of several readings, since one may meet the 3 to 5 MB of a listing of the catalog.
 // Each collects garbage twice, which also empties every sync.Pool.
 func (r *rig) liveHeap(node local.Node) int64 {
 	var readings [5]int64
@@ -85,8 +85,7 @@ func (r *rig) liveHeap(node local.Node) int64 {
 		}
 		readings[i] = r.gauge(node, "go_memstats_heap_alloc_bytes")
 	}
-	slices.Sort(readings[:])
-	return readings[len(readings)/2]
+	return slices.Min(readings[:])
 }
 
 // heapRig is one server with the table "t".

@@ -15,11 +15,12 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
+// The first byte takes longer than that of a small request may.
 func TestBugALargeRequestMayTakeLongWhileTheStoreAnswersOthers(t *testing.T) {
 	server, b := start(t)
 	server.Set(func(w http.ResponseWriter, r *http.Request, pass func(http.ResponseWriter)) {
 		if !strings.HasSuffix(r.URL.Path, "/probe") {
-			time.Sleep(3 * time.Second)
+			time.Sleep(7 * time.Second)
 		}
 		pass(w)
 	})
