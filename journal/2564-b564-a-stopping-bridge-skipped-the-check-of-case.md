@@ -14,7 +14,7 @@ A bridge that is stopped during that read writes and acknowledges nothing, so th
 
 ## Test
 
-`ingest.TestBugABridgeThatIsStoppedAtOnceSkipsTheCheckOfCase`.
+`bridge.TestBugABridgeThatIsStoppedAtOnceSkipsTheCheckOfCase`. A first form, with a real broker and a slow token, passed without the fix too.
 
 ## Cost
 

@@ -137,25 +137,6 @@ func TestBugAnOutageAtTheFirstMessageDoesNotEndTheCheckOfCase(t *testing.T) {
 func TestBugABridgeWritesIfItsTableIsSlowToRead(t *testing.T) {
 	t.Parallel()
 	mosquitto := startMosquitto(t, "", "")
-	r, b := bridgeThatReadsSlowly(t, mosquitto.command())
-	r.send(mosquitto.publisher(), "a", 1, "new")
-	b.until("it is written", func() bool { return b.written() == 1 })
-}
-
-// B564.
-func TestBugABridgeThatIsStoppedAtOnceSkipsTheCheckOfCase(t *testing.T) {
-	t.Parallel()
-	mosquitto := startMosquitto(t, "", "")
-	r, b := bridgeThatReadsSlowly(t, mosquitto.command())
-	testkit.Check(t, mosquitto.publisher()(t.Context(), message{"b", []byte(`{"device":"b","time":"` + nine + `","Old":3}`)}))
-	b.until("it reads the table's columns", func() bool { return b.metric("tern_ingest_lag_seconds") > 0 })
-	b.stop()
-	if cells := r.cells(); strings.Contains(cells, "Old") || !strings.Contains(cells, "old") {
-		t.Errorf("the table has:\n%s", cells)
-	}
-}
-
-func bridgeThatReadsSlowly(t *testing.T, command string) (*rig, runningBridge) {
 	r, _ := newWriteOnlyRig(t)
 	lines := []string{"key,r:old"}
 	for i := range 60 {
@@ -163,5 +144,7 @@ func bridgeThatReadsSlowly(t *testing.T, command string) (*rig, runningBridge) {
 	}
 	r.tern("import readings %s", writeFile(t, t.TempDir(), "old.csv", strings.Join(lines, "\n")+"\n")).exits(0)
 	r.tern("token create slow --read readings --write readings,readings-dead-letters --rows-per-second 7 --out slow").exits(0)
-	return r, r.bridge("%s --token-file slow", command)
+	b := r.bridge("%s --token-file slow", mosquitto.command())
+	r.send(mosquitto.publisher(), "a", 1, "new")
+	b.until("it is written", func() bool { return b.written() == 1 })
 }

@@ -1,6 +1,8 @@
 package bridge
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -39,4 +41,27 @@ func TestBugAFastClockMakesNoLetterWinOverALaterOne(t *testing.T) {
 	testkit.Check(t, err)
 	value, _ := row.Value("f", []byte("v"))
 	testkit.Equal(t, "the value", string(value), "final")
+}
+
+// B564.
+func TestBugABridgeThatIsStoppedAtOnceSkipsTheCheckOfCase(t *testing.T) {
+	client, err := tern.Connect(t.Context(), clustertest.Start(t, clustertest.Options{}).Seeds()...)
+	testkit.Check(t, err)
+	defer client.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	testkit.Check(t, client.CreateTable(ctx, tern.Schema{Name: "t", Families: []tern.Family{{Name: "f"}}}))
+	testkit.Check(t, client.Table("t").Put(ctx, []byte("a"), "f", []byte("speed"), nil))
+	m, err := mapping.New("{id}", "time", "", mapping.Times{})
+	testkit.Check(t, err)
+	b, err := New(ctx, Options{Client: client, Table: "t", Mapping: m, Log: slog.New(slog.DiscardHandler)})
+	testkit.Check(t, err)
+
+	stop()
+	decoded := make(chan *flight, 1)
+	decoded <- b.decode(arrival{Batch: Batch{Messages: []Message{{Value: []byte(`{"id":"k","time":"9s","Speed":1}`)}}, Ack: func() {}}})
+	err = b.settle(t.Context(), decoded, func(context.Context, round) error { return errors.New("it is written") })
+	if !errors.Is(err, errStopped) {
+		t.Errorf("a message that was not compared: %v", err)
+	}
 }
