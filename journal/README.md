@@ -973,3 +973,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2550](2550-b550-a-page-of-the-catalog-outlasted-its-call.md) B550: a page of the catalog could outlast its call again and again
 - [2551](2551-b551-verdicts-on-tests-that-failed-by-chance.md) B551: verdicts on the tests that failed by chance
 - [2552](2552-b552-random-tests-were-not-kept.md) B552: random tests that held were not kept
+- [2571](2571-b571-a-drain-was-refused-as-a-server-joined.md) B571: a drain was refused just after another server had joined

@@ -93,6 +93,9 @@ func (l *leader) canSpare(ctx context.Context, name string, isStore bool) error 
 	case !slices.ContainsFunc(l.serverMgr.All(), func(m *servermgr.Member) bool { return m.Name == name }):
 		return errs.New(errs.NotFound, "no server or storage node is named %.128q: tern status --all lists them", name)
 	case !slices.ContainsFunc(l.serverMgr.Willing(), func(m *servermgr.Member) bool { return m.Name != name && !l.serverMgr.Draining(m.Name) }):
+		if slices.ContainsFunc(l.serverMgr.All(), func(m *servermgr.Member) bool { return m.Name != name && m.Report() == nil }) {
+			return errs.New(errs.Busy, "the leader has yet to hear from a server that might take the tablets of %s", name)
+		}
 		return errs.New(errs.Precondition, "no other server can take the tablets of %s: start one first", name)
 	}
 	return nil

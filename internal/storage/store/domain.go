@@ -12,11 +12,10 @@ import (
 )
 
 // settleDomain fills in the node's failure domain, which never changes. By default it is named after the host on which the node first ran.
-// A node that goes by default must share its domain with the others on its host, or two copies of a file could be on one machine.
+// Nodes that go by default must share a domain if they share a host, or two copies of a file could be on one machine.
 func (s *store) settleDomain(ctx context.Context, before registry.Store) error {
 	host := hostOf(s.Addr)
 	s.self.Domain, s.self.DomainOfHost = cmp.Or(s.Domain, before.Domain, host), s.Domain == ""
-	s.self.DomainPinned = s.Domain != "" && (before.DomainOfHost || before.DomainPinned || before.Domain == hostOf(before.Addr) && before.Run != 0)
 	if before.Run != 0 && before.Domain != s.self.Domain {
 		return errs.New(errs.Precondition,
 			"storage node %q belongs to failure domain %q, not %q: start it in that domain, or under a new name with an empty folder",
@@ -26,10 +25,6 @@ func (s *store) settleDomain(ctx context.Context, before registry.Store) error {
 		other, err := s.otherDomainOnHost(ctx)
 		if err != nil {
 			return err
-		}
-		if s.Domain != "" && other.Name != "" {
-			return errs.New(errs.Precondition, "storage node %q runs on the same host with no --domain, so two copies could be on one machine: "+
-				"give this node --domain %s, or give that flag to the other to accept it", other.Name, other.Domain)
 		}
 		s.self.Domain = cmp.Or(other.Domain, s.self.Domain)
 	}
@@ -53,9 +48,6 @@ func (s *store) moveHere(ctx context.Context, before registry.Store) error {
 
 // checkHost must succeed before the node registers, and again afterwards: of two that start together, one then sees the other.
 func (s *store) checkHost(ctx context.Context) error {
-	if !s.self.DomainOfHost {
-		return nil
-	}
 	other, err := s.otherDomainOnHost(ctx)
 	if other.Name == "" {
 		return err
@@ -66,25 +58,21 @@ func (s *store) checkHost(ctx context.Context) error {
 }
 
 // otherDomainOnHost goes by the records, since a node that does not answer may be about to start. It returns a zero one if there is none.
-func (s *store) otherDomainOnHost(ctx context.Context) (registry.Store, error) {
-	var others []registry.Store
-	err := s.insist(ctx, func() (err error) { others, err = s.Registry.Stores(ctx); return err })
-	host, given := hostOf(s.Addr), map[string]registry.Store{}
-	for _, other := range others {
-		switch {
-		case other.Name == s.Name || hostOf(other.Addr) != host || other.Lost || other.LeftHost:
-		case other.Domain != s.self.Domain && (other.DomainOfHost || other.Domain == host && s.self.DomainOfHost):
-			return other, nil
-		case !other.DomainOfHost && !other.DomainPinned:
-			given[other.Domain] = other
-		}
+func (s *store) otherDomainOnHost(ctx context.Context) (found registry.Store, _ error) {
+	if !s.self.DomainOfHost {
+		return found, nil
 	}
-	for domain, other := range given { // A person who has given one host several domains has accepted that.
-		if s.self.DomainOfHost && len(given) == 1 && domain != s.self.Domain {
-			return other, nil
+	host := hostOf(s.Addr)
+	err := s.insist(ctx, func() error {
+		others, err := s.Registry.Stores(ctx)
+		for _, other := range others {
+			if (other.DomainOfHost || other.Domain == host) && hostOf(other.Addr) == host && other.Domain != s.self.Domain && !other.Lost && !other.LeftHost {
+				found = other
+			}
 		}
-	}
-	return registry.Store{}, err
+		return err
+	})
+	return found, err
 }
 
 func hostOf(addr string) string {
