@@ -406,8 +406,8 @@ func (c *Client) RemoveMaster(ctx context.Context, name string) error {
 
 // ForgetDisk gives up the disk that a running storage node had before its present one. The volumes that
 // wait for that disk then take writes again, and whatever only the disks that are gone had is lost.
-// It also confirms the new folder of a node that was stopped on a working disk, or that is empty and in another place than the last, for which the next such node waits.
-// A folder that was moved whole needs no confirmation.
+// It also confirms the new folder of a node that was stopped on a working disk, or that is empty and in another place than the last,
+// for which the next such node waits. A folder that was moved whole needs no confirmation.
 func (c *Client) ForgetDisk(ctx context.Context, name string) error {
 	return classifiedWrite(c.inner.ForgetDisk(ctx, name))
 }

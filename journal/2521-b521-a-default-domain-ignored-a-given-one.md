@@ -10,9 +10,9 @@ A node without the flag compared itself only with others that had none, and a no
 
 ## Fix
 
-A new node without the flag joins the domain that its neighbour was given. A new node with it is refused beside one of another default domain. A known node without it is refused beside one that was given another, which also covers two that start together.
+A new node without the flag joins the domain that its neighbours were given, if that is just one. A flag that differs from a neighbour's domain is a person's word, and stays allowed.
 
-Two cases are a person's word, and stay allowed: a host that has been given several domains, and a node that has been given its former default (`DomainPinned`), as the refusal advises.
+The first fix also refused such a flag, and a known node without one beside it. That broke a set-up which the manual allows, as `e2e.TestNodesWithAnOutsideEtcd` showed, and would have stopped nodes in an upgrade. Those refusals and their cases in the test are gone.
 
 ## Test
 
@@ -20,4 +20,4 @@ Two cases are a person's word, and stay allowed: a host that has been given seve
 
 ## Cost
 
-The node's record has one more field. In a cluster that has such a pair, the node without the flag needs it at its next start. Hosts are still told apart by their advertised names alone.
+None. A pair that 0.1.0 has recorded keeps its two domains, and hosts are still told apart by their advertised names alone.

@@ -29,8 +29,6 @@ type Store struct {
 	Run    Run
 	// DomainOfHost says that no domain was given, so the node shares it with the others on its host.
 	DomainOfHost bool `json:",omitzero"`
-	// DomainPinned says that a domain which was the default has since been given. The node may then share a host with any other.
-	DomainPinned bool `json:",omitzero"`
 	// LeftHost says that its folder has since turned up on another host than that of Addr, where it has yet to register.
 	LeftHost bool `json:",omitzero"`
 	// IntactSince is the latest run that found the disk empty or an old copy. There

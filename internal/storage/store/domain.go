@@ -26,7 +26,11 @@ func (s *store) settleDomain(ctx context.Context, before registry.Store) error {
 		if err != nil {
 			return err
 		}
-		s.self.Domain = cmp.Or(other.Domain, s.self.Domain)
+		given, err := s.domainGivenOnHost(ctx)
+		if err != nil {
+			return err
+		}
+		s.self.Domain = cmp.Or(s.Domain, other.Domain, given, s.self.Domain)
 	}
 	if before.Run != 0 && hostOf(before.Addr) != host && hasIdentity(s.FS, before.Disk) {
 		return s.moveHere(ctx, before)
@@ -73,6 +77,20 @@ func (s *store) otherDomainOnHost(ctx context.Context) (found registry.Store, _ 
 		return err
 	})
 	return found, err
+}
+
+// domainGivenOnHost returns the domain of the host's other nodes, if they have just one. Several are a person's choice.
+func (s *store) domainGivenOnHost(ctx context.Context) (domain string, _ error) {
+	var others []registry.Store
+	err := s.insist(ctx, func() (err error) { others, err = s.Registry.Stores(ctx); return err })
+	for _, other := range others {
+		if hostOf(other.Addr) == hostOf(s.Addr) && !other.Lost && !other.LeftHost {
+			if domain = cmp.Or(domain, other.Domain); domain != other.Domain {
+				return "", err
+			}
+		}
+	}
+	return domain, err
 }
 
 func hostOf(addr string) string {

@@ -72,13 +72,8 @@ func TestBugANodeWithoutADomainIgnoresOneThatHasOne(t *testing.T) {
 		starts []start
 	}{
 		"it comes second":                     {nil, []start{{"a", "rack", "rack"}, {"b", "", "rack"}, {"a", "rack", "rack"}, {"b", "", "rack"}}},
-		"it comes first":                      {nil, []start{{"b", "", "here"}, {"a", "rack", refused}, {"b", "", "here"}, {"a", "here", "here"}}},
-		"a person accepts":                    {nil, []start{{"b", "", "here"}, {"b", "here", "here"}, {"a", "rack", "rack"}}},
+		"it comes first":                      {nil, []start{{"b", "", "here"}, {"a", "rack", "rack"}, {"b", "", "here"}}},
 		"the host is several domains already": {nil, []start{{"a", "one", "one"}, {"c", "two", "two"}, {"b", "", "here"}}},
-		"both were recorded at once": {
-			[]registry.Store{{Name: "a", Addr: "here:1", Domain: "rack", Run: 1}, {Name: "b", Addr: "here:1", Domain: "here", DomainOfHost: true, Run: 1}},
-			[]start{{"b", "", refused}, {"a", "rack", "rack"}, {"b", "", refused}, {"b", "here", "here"}},
-		},
 		"a node has moved in on a person's word": {
 			[]registry.Store{{Name: "a", Addr: "there:1", Domain: "there", DomainOfHost: true, Run: 1}},
 			[]start{{"b", "", "here"}, {"a", "there", "there"}, {"a", "there", "there"}, {"b", "", "here"}},

@@ -141,11 +141,10 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	options := append(append(survivingRemoval(), m.countingFailedTransactions()), m.checkingRequirements()...)
 	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), grpc.InTapHandle(m.gate))
 	cfg.InitialClusterToken = cmp.Or(how.token, cfg.InitialClusterToken)
-	added := how.addedTo != ""
-	if added {
+	if how.addedTo != "" {
 		cfg.ClusterState, cfg.InitialCluster = embed.ClusterStateFlagExisting, how.addedTo
 	}
-	fromOwnData := how.token == "" && !added
+	fromOwnData := how.token == "" && how.addedTo == ""
 	var logged int64
 	if fromOwnData {
 		_, entries, _ := offline.ReadLog(filepath.Join(c.dataDir(), "wal")) // prepare has found it sound.
