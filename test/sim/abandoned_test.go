@@ -95,3 +95,21 @@ func TestBugAWriteThatCannotBeSyncedHoldsUpReadsOfItsRow(t *testing.T) {
 		}
 	})
 }
+
+// The drop's commit is on its way to the catalog when its call times out.
+func TestARowDoesNotVanishAfterItsDropHasReturned(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "old")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		st.before(step(st.owner.Host, "catalog.swap", nil), func() func() {
+			time.AfterFunc(2500*time.Millisecond, st.cataloger.Pause())
+			return func() {}
+		})
+		st.requireUnknown(st.admin.DropRows(st.within(500*time.Millisecond), notes, tern.Prefix([]byte("a"))))
+		first, err := get(st.within(serviceLimit), st.admin, "a")
+		st.must(err)
+		time.Sleep(10 * time.Second)
+		st.expect("a", "")
+		testkit.Equal(st.t, "the row once the call had returned", first, "")
+	})
+}
