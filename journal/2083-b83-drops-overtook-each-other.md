@@ -27,4 +27,4 @@ The three tests of the turns went with them: TestAClientGetsItsTurnHoweverFarItI
 
 Orders and their replies have a new field, used from cluster version 6. No stored format has changed. A tablet that has had many drops holds up to 64 KiB more.
 A call-off is now committed also where the ticket is higher already. A drop that some 700 others pass in one tablet still needs a new ticket.
-An import's mark does not notice a drop that began before the mark was taken, if a later one had landed by then. That used to need two tablets.
+The fix caused [B566](2566-b566-a-drop-after-lost-revisions.md), and widened [B567](2567-b567-a-resumed-import-missed-a-slow-drop.md).

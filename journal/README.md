@@ -974,3 +974,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2551](2551-b551-verdicts-on-tests-that-failed-by-chance.md) B551: verdicts on the tests that failed by chance
 - [2552](2552-b552-random-tests-were-not-kept.md) B552: random tests that held were not kept
 - [2571](2571-b571-a-drain-was-refused-as-a-server-joined.md) B571: a drain was refused just after another server had joined
+- [2566](2566-b566-a-drop-after-lost-revisions.md) B566: a drop took nothing after the masters lost revisions
+- [2567](2567-b567-a-resumed-import-missed-a-slow-drop.md) B567: a resumed import missed a slow drop

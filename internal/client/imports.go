@@ -15,7 +15,7 @@ import (
 // DropMark is how far a table has come in the changes that can take cells from it. A job that is
 // resumed compares it with the one from before its first write. Deletes of single rows do not change it.
 type DropMark struct {
-	Ticket   ids.Ticket        `json:"ticket,omitzero"`    // The highest of any drop of rows.
+	Ticket   ids.Ticket        `json:"ticket,omitzero"`    // From wire.LastDrop.
 	Families map[string]uint64 `json:"families,omitempty"` // The version at which each was made.
 	Version  uint64            `json:"version,omitzero"`   // Of the table. Zero if it is not known.
 }

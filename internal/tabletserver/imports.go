@@ -16,16 +16,16 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// lastDrop returns a ticket that rises with every drop of rows that is begun later, and lands.
+// lastDrop returns a number that rises with every drop of rows that lands. Before registry.Safeguards, only tickets show drops.
 func (s *server) lastDrop(ctx context.Context, request *wire.LastDropRequest) (*ids.Ticket, error) {
-	var last ids.Ticket
+	var last, count ids.Ticket
 	for row, err := range s.catalog.Scan(ctx, request.Table, keys.Range{}, catalog.Skip{Bodies: true}) {
 		if err != nil {
 			return nil, errs.New(errs.Busy, "the table's tablets cannot be listed just now: %w", err)
 		}
-		last = max(last, row.Ticket)
+		last, count = max(last, row.Ticket), count+ids.Ticket(row.DropCount)
 	}
-	return &last, nil
+	return new(last + count), nil
 }
 
 // clusterTime is the time by which the server would stamp a put.

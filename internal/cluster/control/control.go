@@ -171,6 +171,9 @@ type Order struct {
 	Keys    [][]byte
 	// ByRange has the server compare the Ticket, and only with those of the same rows. It may then take the order though other drops have raised the epoch.
 	ByRange bool `cbor:",omitempty"`
+	// Series is random for each leader. Of two orders of one series, that with the lower Ticket was begun before the other was given.
+	// Between leaders that may not hold: tickets go back if the masters lose their last revisions.
+	Series uint64 `cbor:",omitempty"`
 	// Version, unless it is zero, keeps a DropRows from a tablet that has a later version of the table.
 	Version uint64 `cbor:",omitempty"`
 	// Validity says until when a DropRows may be applied, if its client has set a late.Limit.

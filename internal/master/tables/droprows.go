@@ -16,7 +16,7 @@ import (
 
 // DropTicket returns the ticket for one drop of rows. It is good for any table: the name decides only who may ask.
 func (t *Manager) DropTicket(ctx context.Context, _ *wire.TableName) (*ids.Ticket, error) {
-	ticket, err := t.Registry.NewTicket(ctx)
+	ticket, err := t.tickets.issue(ctx, t.Registry.NewTicket)
 	if err != nil {
 		return nil, errs.New(errs.Busy, "taking a ticket for the drop: %w", err)
 	}
@@ -36,7 +36,7 @@ func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (
 	if err != nil {
 		return nil, err
 	}
-	order := control.Order{Verb: control.DropRows, Ticket: ticket, Version: request.Version}
+	order := control.Order{Verb: control.DropRows, Ticket: ticket, Series: t.tickets.series(), Version: request.Version}
 	overtaken, err := t.orderTable(ctx, request.Name, request.ID, request.Range, order)
 	if stopped, ok := errors.AsType[*servermgr.Stopped](err); ok {
 		return &wire.DropRowsReply{Overtaken: stopped.Left, Stalled: !stopped.Progressed, Slow: stopped.Working}, nil
@@ -87,5 +87,6 @@ func (t *Manager) ticketOf(ctx context.Context, request *wire.DropRowsRequest) (
 	if request.Ticket > limit {
 		return 0, errs.New(errs.Invalid, "ticket %d has not been issued: get one from %s", request.Ticket, wire.DropTicket)
 	}
+	t.tickets.note(request.Ticket)
 	return request.Ticket, nil
 }

@@ -38,6 +38,8 @@ type Head struct {
 	// Ticket is the highest of any drop of rows that these keys' tablets have carried out, or is above that of one cancelled.
 	// Invariant: for any key it never falls, and it rises only together with Epoch.
 	Ticket ids.Ticket `cbor:"11,keyasint,omitempty"`
+	// DropCount rises with each drop of rows, whatever its ticket. Invariant: splits and merges keep the sum over a table.
+	DropCount uint64 `cbor:"17,keyasint,omitempty" json:",omitzero"`
 }
 
 // Row is all that is known of a tablet. Rows are passed and changed by value.

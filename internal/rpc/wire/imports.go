@@ -9,7 +9,7 @@ import (
 const (
 	// ClusterTime returns the time by which that server stamps puts, in microseconds.
 	ClusterTime = rpc.Method[rpc.None, int64]("cluster-time")
-	// LastDrop returns the highest ticket that any of a table's tablets has.
+	// LastDrop returns the highest ticket that any of a table's tablets has, plus all their counts of drops.
 	LastDrop = rpc.Method[LastDropRequest, ids.Ticket]("last-drop")
 	// ReserveTimestamps returns where each span starts, once it has been moved past those of other callers and the one before it.
 	ReserveTimestamps = rpc.Method[ReserveTimestampsRequest, []int64]("reserve-timestamps")

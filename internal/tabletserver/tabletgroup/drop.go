@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -94,6 +95,7 @@ type waitingDrop struct {
 	epoch    uint64
 	rows     keys.Range
 	ticket   ids.Ticket
+	series   uint64 // As in control.Order.
 	version  uint64 // As in control.Order.
 	validity *late.Validity
 	written  time.Duration // That of its tablet, when its rows were blocked.
@@ -147,7 +149,10 @@ func (tg *Group) refuseDrop(tab *tabletState, now, then tablet.Contents) error {
 // The same commit records the ticket and begins an epoch. A copy of the order waits at each tablet.
 func (tg *Group) DropRows(ctx context.Context, o *control.Order) (done []int, failure error) {
 	defer tg.Late.Follow(o.Validity)()
-	order := waitingDrop{cancels: o.Verb == control.Cancel, byRange: o.ByRange, rows: o.Range, ticket: o.Ticket, version: o.Version, validity: o.Validity}
+	order := waitingDrop{
+		cancels: o.Verb == control.Cancel, byRange: o.ByRange, rows: o.Range,
+		ticket: o.Ticket, series: o.Series, version: o.Version, validity: o.Validity,
+	}
 	tablets := slices.Clone(o.Tablets)
 	drops := make([]*waitingDrop, len(tablets))
 	var cooldown time.Duration
@@ -360,9 +365,13 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 	if len(wanted) == 0 {
 		return nil
 	}
+	counted := tg.Version() >= registry.Safeguards // An earlier server would lose the count.
 	edit := func(r *maintenance.Revision) {
 		r.Next.Epoch++
 		tab := tg.stateOf(r.Tablet)
+		if counted {
+			r.Next.DropCount += uint64(len(realDrops(drops[tab])))
+		}
 		for _, d := range drops[tab] {
 			r.Next.Ticket = max(r.Next.Ticket, d.ticket)
 			for _, rows := range d.left {

@@ -22,6 +22,7 @@ type dropHistory struct {
 type pastDrop struct {
 	rows    keys.Range
 	ticket  ids.Ticket
+	series  uint64 // As in control.Order.
 	epoch   uint64 // Which it began.
 	cancels bool
 }
@@ -30,7 +31,7 @@ type pastDrop struct {
 const maxDropHistoryBytes = 64 << 10
 
 func (d pastDrop) size() int {
-	const fields = 72
+	const fields = 80
 	return fields + len(d.rows.Start) + len(d.rows.End)
 }
 
@@ -51,6 +52,7 @@ func (h *dropHistory) epochAfter(epoch uint64) uint64 {
 
 // judge finds the rows that are left for a drop to take. Where one with a later ticket has landed, its work is done: that
 // took all that was written before this one began. What was written since must stay, for this one may have been given up.
+// A higher ticket of another series may be the earlier one, so it proves nothing, and the drop needs a new ticket.
 func (h *dropHistory) judge(d *waitingDrop) error {
 	if d.cancels {
 		return nil
@@ -63,7 +65,7 @@ func (h *dropHistory) judge(d *waitingDrop) error {
 	}
 	for _, past := range h.drops {
 		later, itself := past.ticket > d.ticket, past.ticket == d.ticket && past.epoch > d.ordered
-		if past.cancels && later && past.rows.Overlaps(d.rows) {
+		if (past.cancels || past.series != d.series) && later && past.rows.Overlaps(d.rows) {
 			return control.ErrOvertaken
 		}
 		if !past.cancels && (later || itself) {
@@ -80,7 +82,7 @@ func (h *dropHistory) add(committed []*waitingDrop, epoch uint64) {
 	}
 	h.to = epoch
 	for _, d := range committed {
-		past := pastDrop{d.rows, d.ticket, epoch, d.cancels}
+		past := pastDrop{d.rows, d.ticket, d.series, epoch, d.cancels}
 		h.drops, h.bytes = append(h.drops, past), h.bytes+past.size()
 	}
 	for h.bytes > maxDropHistoryBytes {

@@ -49,7 +49,7 @@ func (tg *Group) Split(ctx context.Context, at wire.Location, cuts [][]byte) (bo
 		row := parent.Next
 		row.Range, row.Epoch, row.Contents = r, row.Epoch+1, contents[i]
 		if i > 0 {
-			row.CutAtRow = atRow[i-1]
+			row.CutAtRow, row.DropCount = atRow[i-1], 0
 		}
 		rows[i] = &row
 	}
@@ -143,6 +143,7 @@ func (tg *Group) join(batch []*tabletState, row, other catalog.Row) (bool, error
 	row.Range.End, row.Contents = other.Range.End, contents
 	row.Epoch, row.Clock = max(row.Epoch, other.Epoch)+1, max(row.Clock, other.Clock)
 	row.Ticket = max(row.Ticket, other.Ticket)
+	row.DropCount += other.DropCount
 	row.Replay.After = tg.Log.Last()
 	if applied, err := tg.reshape(batch, []*catalog.Row{&row}); !applied {
 		return false, err
