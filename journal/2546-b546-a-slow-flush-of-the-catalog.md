@@ -10,12 +10,13 @@ A server that has let tablets go has the whole catalog flushed before it trims. 
 
 ## Fix
 
-None. Two were worked out and not built. Waiting while the owner answers probes would wait without end, and without a warning, for a flush that is stuck. Flushing only the parts with the departed rows gains little, since balancing scatters those, and changes what a lost log of the catalog can cost. Neither lets the trim come before the slow flush ends.
+The server waits while the tablet's owner answers a probe every 5 s. A frozen one is given up after 10 s, as before, and a flush that is stuck after a minute, so that it is reported.
+Flushing only the parts with the departed rows was rejected: balancing scatters those, and it changes what a lost log of the catalog can cost.
 
 ## Test
 
-`tabletserver.TestBugOneSlowTabletOfTheCatalogFailsTheFlushOfAll` is the expected failure. The large run was not repeated.
+`tabletserver.TestBugOneSlowTabletOfTheCatalogFailsTheFlushOfAll`. The large run was not repeated.
 
 ## Cost
 
-None.
+The trim still waits for the slow flush itself. A stuck one is reported after a minute, not 10 s.

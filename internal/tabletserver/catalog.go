@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/parallel"
@@ -299,23 +300,42 @@ const (
 	// flushCatalogTimeout keeps a frozen server of the catalog from holding up a trim after its tablets have left it.
 	// It is for each tablet, since there may be hundreds.
 	flushCatalogTimeout = 10 * time.Second
+	// stuckFlushTimeout ends the wait for a server that answers, so that the trim's failure is reported.
+	stuckFlushTimeout = time.Minute
 	// flushCatalogAtOnce is how many are flushed at a time.
 	flushCatalogAtOnce = 16
 )
 
-// flushEach flushes some tablets of the catalog, and stops at an error.
-func flushEach(ctx context.Context, roots []wire.Location, flush func(context.Context, wire.Location) error) error {
+// flushEach flushes some tablets of the catalog, and stops at an error. Probes tell a slow flush from a frozen server.
+func flushEach(ctx context.Context, roots []wire.Location, flush, probe func(context.Context, wire.Location) error) error {
 	return parallel.Try(ctx, flushCatalogAtOnce, roots, func(ctx context.Context, root wire.Location) error {
-		ctx, cancel := context.WithTimeout(ctx, flushCatalogTimeout)
+		ctx, cancel := context.WithTimeout(ctx, stuckFlushTimeout)
 		defer cancel()
-		return flush(ctx, root)
+		outcome := make(chan error, 2)
+		go func() { outcome <- flush(ctx, root) }()
+		go func() {
+			for backoff.Sleep(ctx, flushCatalogTimeout/2) == nil {
+				asking, stop := context.WithTimeout(ctx, flushCatalogTimeout/2)
+				err := probe(asking, root)
+				if stop(); err != nil {
+					outcome <- err
+					return
+				}
+			}
+		}()
+		return <-outcome
 	})
 }
 
 // flushCatalog is tabletgroup.Config.FlushCatalog.
 func (s *server) flushCatalog(ctx context.Context) error {
-	return flushEach(ctx, s.catalog.Roots(), func(ctx context.Context, root wire.Location) error {
-		order := control.Order{Verb: control.Flush, Tablets: []wire.Location{root}}
+	return flushEach(ctx, s.catalog.Roots(), s.orderRoot(control.Flush), s.orderRoot(control.Probe))
+}
+
+// orderRoot returns a function that gives an order to the owner of a tablet of the catalog.
+func (s *server) orderRoot(verb control.Verb) func(context.Context, wire.Location) error {
+	return func(ctx context.Context, root wire.Location) error {
+		order := control.Order{Verb: verb, Tablets: []wire.Location{root}}
 		reply, err := control.Do.Call(ctx, s.Pool, root.Owner.Addr, &control.For[control.Order]{Incarnation: root.Owner.Incarnation, Request: order})
 		switch {
 		case err != nil:
@@ -326,5 +346,5 @@ func (s *server) flushCatalog(ctx context.Context) error {
 			return errs.New(errs.NotServing, "%s no longer has that tablet of the catalog", root.Owner.Name)
 		}
 		return nil
-	})
+	}
 }
