@@ -976,3 +976,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2571](2571-b571-a-drain-was-refused-as-a-server-joined.md) B571: a drain was refused just after another server had joined
 - [2566](2566-b566-a-drop-after-lost-revisions.md) B566: a drop took nothing after the masters lost revisions
 - [2567](2567-b567-a-resumed-import-missed-a-slow-drop.md) B567: a resumed import missed a slow drop
+- [2574](2574-b574-compact-merged-empty-tablets.md) B574: `tern compact` merged the tablets of an emptied table
+- [2575](2575-b575-another-tables-backup-keeps-deleted-bytes.md) B575: another table's backup keeps deleted bytes

@@ -45,6 +45,28 @@ func TestOnlyACutAtADeletedRowIsMoved(t *testing.T) {
 	})
 }
 
+// B574.
+func TestBugACompactionMergesTheTabletsOfAnEmptiedTable(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		ctx := st.within(serviceLimit)
+		for _, row := range []string{"k100", "k200", "k300"} {
+			st.put(row, row)
+			st.must(st.admin.Split(ctx, notes, []byte(row)))
+		}
+		st.must(st.admin.Move(ctx, notes, []byte("k200"), st.receiver.Name))
+		st.dropPrefix(st.admin, "k")
+		st.must(st.admin.Compact(ctx, notes))
+		time.Sleep(20 * time.Second)
+		cuts := ""
+		for _, row := range st.rows(notes) {
+			if cuts += " " + string(row.Range.Start); row.Owner.Name == st.receiver.Name {
+				cuts += "(moved)"
+			}
+		}
+		testkit.Equal(t, "the cuts", cuts, "  k2 k3(moved) l m")
+	})
+}
+
 func TestBugADeletedRowsKeyStaysInACutThatIsOlderThanTheRow(t *testing.T) {
 	requireDeletedKeyToGo(t, testkit.KnownBug(t, 545), func(v *versions, key []byte) error {
 		ctx, table := v.within(serviceLimit), v.admin.Table(versionsTable)

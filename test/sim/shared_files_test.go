@@ -5,12 +5,17 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 func TestBugACompactionLeavesDeletedBytesInASharedFile(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(*stage){
 		"beside it": func(*stage) {},
+		"backed up": func(st *stage) {
+			_, err := st.admin.CreateBackup(st.within(serviceLimit), "kept", "other", time.Now().Add(time.Hour))
+			st.must(err)
+		},
 		"moved away": func(st *stage) {
 			st.must(st.admin.Move(st.within(serviceLimit), "other", []byte("a"), st.receiver.Name))
 		},
@@ -35,7 +40,9 @@ func TestBugACompactionLeavesDeletedBytesInASharedFile(t *testing.T) {
 				st.must(st.admin.Table(notes).Delete(ctx, []byte("a")))
 				st.must(st.admin.Compact(ctx, notes))
 				time.Sleep(40 * time.Second)
-				if file := st.fileWith([]byte(secret)); file != "" {
+				if file := st.fileWith([]byte(secret)); file != "" && name == "backed up" {
+					testkit.KnownBug(t, 575)("the deleted value is still in %s", file)
+				} else if file != "" {
 					t.Errorf("the deleted value is still in %s", file)
 				}
 				if rows, err := st.admin.Table("other").Count(st.within(serviceLimit), tern.All()); rows != 1 {

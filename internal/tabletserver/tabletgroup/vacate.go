@@ -50,6 +50,7 @@ func (tg *Group) firstRow(ctx context.Context, table ids.Table, rows keys.Range)
 }
 
 // Vacate carries out control.Vacate. The new cut is the shortest prefix of the first row that lies after the tablet's start.
+// An empty tablet may be awaiting a load, so it stays too: it is cut at the shortest key within it.
 func (tg *Group) Vacate(ctx context.Context, at wire.Location) (bool, error) {
 	tab := tg.find(&at)
 	if tab == nil {
@@ -60,8 +61,14 @@ func (tg *Group) Vacate(ctx context.Context, at wire.Location) (bool, error) {
 	first, err := tg.firstRow(ctx, at.Table, at.Range)
 	if err != nil || bytes.HasPrefix(first, at.Range.Start) {
 		return false, err
-	} else if first == nil {
-		return true, nil
 	}
-	return tg.Split(ctx, at, [][]byte{first[:keys.Shared(first, at.Range.Start)+1]})
+	if first != nil {
+		return tg.Split(ctx, at, [][]byte{first[:keys.Shared(first, at.Range.Start)+1]})
+	}
+	for n := 1; n < len(at.Range.Start); n++ {
+		if cut := keys.Prefix(at.Range.Start[:n]).End; at.Range.Contains(cut) {
+			return tg.Split(ctx, at, [][]byte{cut})
+		}
+	}
+	return true, nil // Any cut within it would give its start away.
 }
