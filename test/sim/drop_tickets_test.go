@@ -1,13 +1,14 @@
 package sim
 
 import (
-	"fmt"
+	"context"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -24,11 +25,10 @@ func TestBugADropTakesNothingAfterLostRevisions(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		st.put("k1", "old")
 		st.loseLastRevisions(func() {
-			var drops sync.WaitGroup
-			for i := range 80 {
-				drops.Go(func() { st.dropPrefix(st.admin, fmt.Sprint("j", i)) })
-			}
-			drops.Wait()
+			st.must(parallel.Times(st.within(serviceLimit), 50, 500, func(ctx context.Context, _ int) error {
+				_, err := st.registry.NewTicket(ctx)
+				return err
+			}))
 			st.dropPrefix(st.admin, "k")
 		})
 		time.Sleep(5 * time.Second)
