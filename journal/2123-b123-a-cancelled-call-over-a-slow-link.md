@@ -17,7 +17,9 @@ Without a common time of day it knows only that the message was sent after somet
 
 Asking another node to fence the silent one fails if the client's own link is the slow one, and costs a recovery for each cancelled call. Returning at once lets the write appear after a read has missed it. Refusing such links turns a late return into an outage.
 
-For round trips of 0.75 to 2 s, confirmations that overlap would do. They are still not built.
+For shorter round trips, a prototype sent a confirmation every 0.25 s without waiting for the last, and kept the lapse at 1.75 s up to a round trip of 1.5 s. It ran against a guard alone, 100 times for each link.
+With steady round trips of 0.8 to 1.4 s, the longest wait fell from 2.1 to 2.9 s to 1.75 s. With 30% of jitter, attempts that lapsed while still wanted fell from 59 to 0 at 1 s and from 45 to 7 at 1.2 s, but not at 1.4 s.
+It was not kept: each long attempt then holds up to six connections, just when a node may be slow from overload, and that was not simulated.
 
 ## Test
 
