@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 	"github.com/terntables/tern/test/sim/world"
@@ -288,8 +287,8 @@ func TestBugAFailoverExpiresNothingEarlyOrLate(t *testing.T) {
 // B38. Servers hide a cell only by a watermark that etcd has, since no later owner may bring it back. So a read of it must wait, and no other.
 func TestBugNothingExpiresWhileEtcdHasNoQuorum(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
-		v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: vouchedRule}}}))
-		v.putVouched()
+		v.createFleeting()
+		v.putFleeting()
 		table, ahead := v.admin.Table(fleeting), tern.At(time.Now().Add(time.Minute))
 		v.must(table.Apply(v.within(serviceLimit), []byte("b"), tern.Put("f", nil, ahead, nil)))
 		regain := v.LoseQuorum()
@@ -305,14 +304,14 @@ func TestBugNothingExpiresWhileEtcdHasNoQuorum(t *testing.T) {
 // B38. The rule keeps a column's newest version for ever, and the others for two seconds.
 func TestBugOldVersionsOutliveTheirAgeWhileEtcdHasNoQuorum(t *testing.T) {
 	onClocks(t, calm(), func(v *versions) {
-		rule := tern.Rule{Intersection: []tern.Rule{vouchedRule, {MaxVersions: 1}}}
+		rule := tern.Rule{Intersection: []tern.Rule{{MaxAge: 2 * time.Second}, {MaxVersions: 1}}}
 		v.must(v.admin.CreateTable(v.within(serviceLimit), tern.Schema{Name: fleeting, Families: []tern.Family{{Name: "f", Rule: rule}}}))
 		table := v.admin.Table(fleeting)
 		for _, column := range []string{"", "other"} {
 			v.must(table.Put(v.within(serviceLimit), []byte("b"), "f", []byte(column), nil))
 		}
 		for range 2 {
-			v.putVouched()
+			v.putFleeting()
 			time.Sleep(2 * time.Millisecond)
 		}
 		regain := v.LoseQuorum()
@@ -320,8 +319,7 @@ func TestBugOldVersionsOutliveTheirAgeWhileEtcdHasNoQuorum(t *testing.T) {
 		if row, err := table.Get(v.within(100*time.Millisecond), []byte("b")); err != nil || len(row.Cells) != 2 {
 			t.Errorf("a read of live cells gave %v, %v", row.Cells, err)
 		}
-		later := tern.Between(tern.At(time.Now().Add(-vouchedAgo)), tern.At(time.Now().Add(day)))
-		if _, err := table.Get(v.within(100*time.Millisecond), []byte("a"), tern.Where(later)); err != nil {
+		if _, err := table.Get(v.within(100*time.Millisecond), []byte("a"), tern.Where(tern.Between(tern.At(time.Now()), tern.At(time.Now().Add(day))))); err != nil {
 			t.Errorf("a read of later times gave %v", err)
 		}
 		time.AfterFunc(2*time.Second, regain)
@@ -329,33 +327,33 @@ func TestBugOldVersionsOutliveTheirAgeWhileEtcdHasNoQuorum(t *testing.T) {
 	})
 }
 
-// A cell of putVouched is due in two seconds, and has a timestamp for which the servers have long vouched.
-const vouchedAgo = 10 * time.Minute
-
-var vouchedRule = tern.Rule{MaxAge: vouchedAgo + 2*time.Second}
-
-func (v *versions) putVouched() {
-	at := tern.At(time.Now().Add(-vouchedAgo))
-	v.must(v.admin.Table(fleeting).Apply(v.within(serviceLimit), []byte("a"), tern.Put("f", nil, at, []byte("v"))))
-}
-
-// The first record after the outage is a server's, and its roll call is from before.
+// B562. The first record after the outage is prompt, but nobody has vouched for the timestamps from around it.
 func TestBugACellIsReturnedJustAfterEtcdRegainsItsQuorum(t *testing.T) {
-	onClocks(t, calm(), func(v *versions) {
-		table := v.createAging(tern.Rule{MaxAge: 2 * time.Second})
-		v.awaitPut(table, "before")
-		defer (&stage{trial: v.trial}).killMasters()()
-		v.awaitPut(table, "a")
-		regain := v.LoseQuorum()
-		time.Sleep(5 * time.Second)
-		regain()
-		for range 100 {
-			if row, err := table.Get(v.within(50*time.Millisecond), []byte("a")); err == nil && len(row.Cells) > 0 {
-				testkit.KnownBug(t, 562)("a cell is returned over 3 s after it was due")
-				return
-			}
+	for _, outage := range []time.Duration{5 * time.Second, 8 * time.Second, 20 * time.Second} {
+		for _, led := range []bool{false, true} {
+			t.Run(fmt.Sprint(outage, ", with masters: ", led), func(t *testing.T) {
+				onClocks(t, calm(), func(v *versions) {
+					table := v.createAging(tern.Rule{MaxAge: 2 * time.Second})
+					if v.awaitPut(table, "before"); !led {
+						defer (&stage{trial: v.trial}).killMasters()()
+					}
+					v.awaitPut(table, "a")
+					regain := v.LoseQuorum()
+					time.Sleep(outage)
+					regain()
+					for end := time.Now().Add(serviceLimit); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+						if row, err := table.Get(v.within(50*time.Millisecond), []byte("a")); err == nil {
+							if len(row.Cells) > 0 {
+								t.Error("a cell is returned over 3 s after it was due")
+							}
+							return
+						}
+					}
+					t.Error("no read is answered")
+				})
+			})
 		}
-	})
+	}
 }
 
 // B38. A server's advance of the watermark waits for etcd's quorum, and is seconds old when it lands.

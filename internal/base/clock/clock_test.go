@@ -136,10 +136,8 @@ func TestBugAStaleWordIsBelievedThoughNoMasterLeads(t *testing.T) {
 		f.Learn(Record{Run: term, Heard: term, Term: term}, 2)
 		time.Sleep(20 * time.Second)
 		f.Learn(Record{Run: term + 20*s, Heard: term, Term: term}, 3)
-		_, late := f.MayBeLate()
-		testkit.Equal(t, "after a server's record", late, time.Minute)
+		testkit.Equal(t, "after a server's record", f.Awaited(0).Run, term+80*s)
 		f.Learn(Record{Run: term + 20*s, Heard: term + 19*s, Term: term}, 4)
-		_, late = f.MayBeLate()
-		testkit.Equal(t, "after a leader's", late, 0)
+		testkit.Equal(t, "after a leader's", f.Awaited(0).Run, term+20*s)
 	})
 }

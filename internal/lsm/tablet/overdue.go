@@ -30,13 +30,10 @@ func (v *View) refuseOverdue(cells block.Cursor, wanted *cell.Bounds) block.Curs
 	if v.t.env.Time == nil || len(v.edition.ages) == 0 || v.held {
 		return cells
 	}
-	published, late := v.t.env.Time.MayBeLate()
-	if late <= overdueAfter {
+	due := v.t.env.Time.Awaited(overdueAfter)
+	if due == nil {
 		return cells
 	}
-	due, by := *published, (late - overdueAfter).Microseconds()
-	due.Run, due.Heard = due.Run+by, due.Heard+by
-	due.RollCall.Run, due.RollCall.Heard = due.RollCall.Run+by, due.RollCall.Heard+by
 	c := &overdueCursor{Cursor: cells, wanted: wanted}
 	c.families, c.horizon = underOneHorizon(v.edition.Families, due.Horizon(v.edition.ages))
 	return c

@@ -1,0 +1,30 @@
+package clock
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestReadsWaitAfterAStallUntilAllHaveVouchedOrOneIsSilent(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, began := polled(OrProcess(nil)), time.Now().UnixMicro()
+			f.Learn(Record{Run: began, Heard: began, VouchedFrom: 1}, 2)
+			time.Sleep(time.Minute)
+			r := Record{Run: began + 60*s, Heard: began, VouchedFrom: 1}
+			for i := range int64(8) {
+				if i == 2 && !silent {
+					r.RollCall = RollCall{Heard: began + 60*s, Run: r.Run}
+				}
+				f.Learn(r, 3+i)
+				due := f.Awaited(time.Second)
+				if waits := due != nil && due.Cutoff(2*time.Second) > began+55*s; waits != (i < 2 || silent && i < 6) {
+					t.Errorf("with a silent server: %v; after record %d, reads await %+v", silent, i, due)
+				}
+				time.Sleep(time.Second / 2)
+				r.Run += s / 2
+			}
+		})
+	}
+}
