@@ -10,12 +10,16 @@ A server may publish first. Its record is prompt, so reads stop waiting, but its
 
 ## Fix
 
-None yet. A roll call before that record cannot help: it speaks only for published run counts, since a paused leader may set a server back that far. The first record could stay late on purpose, if reads then waited for unvouched cells too.
+A server notes a break of over 1.5 s between two records. Reads of cells that are due then go on waiting until all have vouched for the record that ended it, whether a server or a leader made that.
+After 3 s, or the break's own length, a server that has not vouched counts as silent, and its timestamps wait for its fence as ever. No record and no cutoff changes.
+
+A roll call before the first record cannot help: it speaks only for published run counts, since a paused leader may set a server back that far.
 
 ## Test
 
-`sim.TestBugACellIsReturnedJustAfterEtcdRegainsItsQuorum`, which is expected to fail. `TestBugNothingExpiresWhileEtcdHasNoQuorum` and `TestBugOldVersionsOutliveTheirAgeWhileEtcdHasNoQuorum` keep their earlier timestamps.
+`sim.TestBugACellIsReturnedJustAfterEtcdRegainsItsQuorum` was the expected failure, and now has three outages, with and without masters. `clock.TestReadsWaitAfterAStallUntilAllHaveVouchedOrOneIsSilent` has the bound.
+`TestBugNothingExpiresWhileEtcdHasNoQuorum` and `TestBugOldVersionsOutliveTheirAgeWhileEtcdHasNoQuorum` have their first timestamps again. `clock.TestBugAStaleWordIsBelievedThoughNoMasterLeads` asks for the same values through `Awaited`.
 
 ## Cost
 
-No cell expires early or returns.
+After such a break, reads of due cells wait up to 3 s longer.

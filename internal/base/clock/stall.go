@@ -14,15 +14,17 @@ const (
 type stall struct {
 	ended, until int64 // The run count of that record, and that until which a better one is awaited.
 	behind       int64 // How far vouching trailed the run count before.
+	gained       int64 // Standing.Gained at the last record.
 }
 
 // vouched returns the run count for which every server has vouched, in either way.
 func (r *Record) vouched() int64 { return max(r.Heard, r.RollCall.Heard) }
 
-// note takes a record that replaces another at a run count.
-func (s *stall) note(old, next *Record, run int64) {
-	if length := min(next.Run, run) - old.Run; length > minStall.Microseconds() && !s.lingers(next, run) {
-		*s = stall{ended: next.Run, until: next.Run + min(length, maxCatchUp.Microseconds()), behind: old.Run - old.vouched()}
+// note takes a record that replaces another at a run count. Time that this server has missed is no break.
+func (s *stall) note(old, next *Record, run, gained int64) {
+	length := min(next.Run, run-(gained-s.gained)) - old.Run
+	if s.gained = gained; length > minStall.Microseconds() && !s.lingers(next, run) {
+		s.ended, s.until, s.behind = next.Run, next.Run+min(length, maxCatchUp.Microseconds()), old.Run-old.vouched()
 	}
 }
 
