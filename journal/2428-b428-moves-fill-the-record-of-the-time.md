@@ -10,15 +10,17 @@ Each leaves a `move` and a `known`, and an age limit that is set later may reach
 
 ## Fix
 
-None yet. To drop a move forward lowers the cutoffs that lie after it, which revives cells. To date it earlier expires them early.
+`Record.FoldMoves`, from cluster version 6. To drop a move at once lowers the cutoffs after it, which revives cells, and to date it earlier expires them early.
+So beyond 1,024 moves, a `span` step covers the two that are nearest for their age. A cutoff that reaches it waits there, and then leaps to its end.
+The first move goes once every cutoff that was inside has left, and has passed the highest timestamp that the span had. That changes no result of `Highest`, so nobody need know which counts of steps the tablets have, and moves back can go too.
 
-A second reader found a way for moves forward, which has not been built. A pause step as long as a span of old moves keeps every cutoff out of that span, and once it has its full effect they can go, as covered pauses do.
-But the span's timestamps are then late by its whole length, which is weeks. And a move back must stay while any tablet or backup has a count of steps from before it, which nothing tracks.
+A `pause` cannot serve as the span: it would be folded with other pauses, and make fresh cells weeks late. What cannot go is [B572](2572-b572-moves-back-fill-the-record-of-the-time.md).
 
 ## Test
 
-`registry.TestBugMovesFillTheRecordOfTheTime`, which is expected to fail.
+`registry.TestBugMovesFillTheRecordOfTheTime` was the expected failure. It built its steps by hand, and now makes 10,000 moves as a leader does.
+`clock.TestFoldingMovesRevivesNoCellAndExpiresNoneSooner` compares a folded record with a whole one. It passed with 2,000 seeds, and failed for each of five conditions that were taken out. No simulated or real cluster has made so many moves.
 
 ## Cost
 
-None.
+Timestamps within a span are late by up to its length. A dropped offset no longer counts as one that the cluster has had, so a return to it may need `tern confirm-time`. A cutoff walks the steps once more.

@@ -45,7 +45,7 @@ type Record struct {
 
 // History is the part of a Record that seldom changes.
 type History struct {
-	// Steps is oldest first. An age limit that is set later may reach back to any of them, so one goes only if that changes no cutoff: see Fold.
+	// Steps is oldest first. An age limit that is set later may reach back to any of them, so one goes only if that changes no cutoff: see Fold and FoldMoves.
 	Steps []Step `json:",omitzero" cbor:",omitempty"`
 	// Leaps were recorded by cluster version 2, oldest first. None is added.
 	Leaps []Leap `json:",omitzero" cbor:",omitempty"`
@@ -63,6 +63,8 @@ const (
 	Silence StepKind = "silence"
 	// Pause says that some server's timestamps were behind by the step's By, at most from its Since to its Until. Cluster version 3 lacks it.
 	Pause StepKind = "pause"
+	// Span keeps the timestamps from its Since to its Until for as long as the last of them, so that moves can go. It is from cluster version 6.
+	Span StepKind = "span"
 	// Expire is a person's word that the time is right, and that every cell is as old as its timestamp says.
 	Expire StepKind = "expire"
 )
@@ -73,7 +75,7 @@ type Step struct {
 	// Run and Heard are those of the record that first had the step, and of the one before that.
 	Run, Heard int64
 	Offset     int64 // From then on.
-	Since, By  int64 `json:",omitzero" cbor:",omitempty"` // Only of a Pause.
+	Since, By  int64 `json:",omitzero" cbor:",omitempty"` // Only of a Pause or a Span.
 	Until      int64 `json:",omitzero" cbor:",omitempty"` // Likewise, from cluster version 5. Zero stands for Run.
 	After      int64 `json:",omitzero" cbor:",omitempty"` // Likewise: the Run of the record before.
 	Dropped    int   `json:",omitzero" cbor:",omitempty"` // How many of the steps before it have gone, from cluster version 6.
@@ -133,6 +135,12 @@ func (r *Record) vouchedAt(run int64) bool { return r.VouchedFrom != 0 && run >=
 // Cutoff returns the timestamp before which cells with an age limit have expired.
 // From one record to the next it goes back only at a step that lowers the offset, or at Expire: see Highest.
 func (r *Record) Cutoff(age time.Duration) int64 {
+	cutoff, _ := r.cutoffAndRun(age)
+	return cutoff
+}
+
+// cutoffAndRun also returns the run count that the cutoff stands for.
+func (r *Record) cutoffAndRun(age time.Duration) (cutoff, from int64) {
 	steps, leaps, firstOffset := r.Steps, r.Leaps, int64(0)
 	for i, s := range r.Steps {
 		if s.Kind == Expire {
@@ -142,7 +150,7 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 
 	// A silence counts as part of the age limit that it overlaps.
 	start := r.lessMargin(r.Run) - age.Microseconds()
-	from := min(start, r.heldBy(r.Heard, r.RollCall, age))
+	from = min(start, r.heldBy(r.Heard, r.RollCall, age))
 	for _, s := range steps {
 		if s.Kind == Silence && s.Run >= start {
 			from = min(from, r.heldAt(s.Heard, age))
@@ -153,6 +161,11 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 				expired = min(expired, r.heldBy(s.Heard, s.RollCall, age))
 			}
 			from = min(from, max(start-s.By, s.Since, expired))
+		}
+	}
+	for i := range steps {
+		if s := &steps[i]; s.Kind == Span && from <= s.Until {
+			from = min(from, max(s.Since, s.Run-age.Microseconds())) // What had expired before the step stays so.
 		}
 	}
 
@@ -169,13 +182,13 @@ func (r *Record) Cutoff(age time.Duration) int64 {
 		least = min(least, firstOffset)
 	}
 
-	cutoff := from + least
+	cutoff = from + least
 	for _, leap := range slices.Backward(leaps) {
 		if leap.From < cutoff && cutoff <= leap.To+leap.By {
 			cutoff = max(leap.From, cutoff-leap.By)
 		}
 	}
-	return cutoff
+	return cutoff, from
 }
 
 // heldAt returns the run count at which expiry stops for a server that last had the time at heard. After a pause it chooses no earlier timestamp.

@@ -354,7 +354,9 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 		}
 	}
 	if j.offset != old.Offset() {
-		add(clock.Move, j.offset)
+		if add(clock.Move, j.offset); j.safeguards {
+			next.FoldMoves(old)
+		}
 	} else {
 		next.AddKnown(old)
 	}

@@ -3,6 +3,7 @@ package registry
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -41,13 +42,41 @@ func TestTheRecordsOfTablesAreBounded(t *testing.T) {
 	})
 }
 
-// Each outage of all machines leaves two steps.
-func TestBugMovesFillTheRecordOfTheTime(t *testing.T) {
-	var r clock.Record
-	for i := range int64(20_000) {
-		r.Steps = append(r.Steps, clock.Step{Kind: clock.Move, Run: 18e14 + i, Heard: 18e14 + i, Offset: i * 1e10})
+// afterDailyMoves returns a record whose offset has changed once a day.
+func afterDailyMoves(days int, by func(day int) time.Duration) clock.Record {
+	r := clock.Record{Run: 18e14, VouchedFrom: 1}
+	pass := func(d time.Duration) (old clock.Record) {
+		old = r
+		r.Run += d.Microseconds()
+		r.Heard = r.Run
+		return old
 	}
-	if err := kv.CheckSize(nil, putWatermark(Watermark{}, r)); err != nil {
-		testkit.KnownBug(t, 428)("after 10,000 outages the time cannot be published: %v", err)
+	for day := range days {
+		old := pass(8 * time.Hour)
+		r.AddStep(clock.Move, r.Offset()+by(day).Microseconds(), old)
+		r.FoldMoves(old)
+		r.AddKnown(pass(time.Second))
+	}
+	return r
+}
+
+// B428. A laptop is off every night, and now and then its clock is set back.
+func TestBugMovesFillTheRecordOfTheTime(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(4000)) // Each step copies the rest.
+	r := afterDailyMoves(10_000, func(day int) time.Duration {
+		if day%10 == 9 {
+			return -time.Hour
+		}
+		return 16 * time.Hour
+	})
+	if err := kv.CheckSize(nil, putWatermark(Watermark{}, r)); err != nil || len(r.Steps) > 3200 {
+		t.Errorf("after 10,000 moves the record has %d steps: %v", len(r.Steps), err)
+	}
+}
+
+func TestBugMovesBackFillTheRecordOfTheTime(t *testing.T) {
+	const moves = 1500
+	if r := afterDailyMoves(moves, func(int) time.Duration { return -3 * time.Second }); len(r.Steps) == r.Count() {
+		testkit.KnownBug(t, 572)("the record keeps every one of %d moves back", moves)
 	}
 }

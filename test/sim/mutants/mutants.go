@@ -261,7 +261,7 @@ var mutants = []mutant{
 	},
 	{
 		"expire cells by the machines' clocks", "internal/base/clock/record.go",
-		"cutoff := from + least", "cutoff := from + max(least, r.Offset())",
+		"cutoff = from + least", "cutoff = from + max(least, r.Offset())",
 		[]string{"TestALeapOfEveryClockDeletesNothing", "TestFastClocksDeleteNothing", oracle},
 	},
 	{
