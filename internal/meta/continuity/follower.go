@@ -51,6 +51,8 @@ const (
 	inTouchFor = 5 * time.Second
 	// complainEvery is how often a node repeats why it waits. It says nothing for the first second.
 	complainEvery = 5 * time.Second
+	// unansweredFor is how long it says nothing of masters that merely do not answer.
+	unansweredFor = 4 * complainEvery
 )
 
 var (
@@ -229,7 +231,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		}
 		if nextComplaint.IsZero() {
 			nextComplaint = time.Now().Add(time.Second)
-		} else if now.barred && time.Now().After(nextComplaint) && ctx.Err() == nil {
+		} else if (now.barred || time.Since(now.touched) > unansweredFor) && time.Now().After(nextComplaint) && ctx.Err() == nil {
 			f.Log.Warn("waiting for the masters", "why", now.err)
 			nextComplaint = time.Now().Add(complainEvery)
 		}
