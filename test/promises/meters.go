@@ -131,7 +131,7 @@ func (s *series) countBounds(began, ended, from, until time.Duration, lapses lap
 	defer s.mu.Unlock()
 	overdue := began - longAge - lateBy - lapses.lag(began)
 	for _, r := range s.readings {
-		if r.stamp < from || r.stamp >= until || r.fate == refused || r.gone != 0 || r.sent > ended || agesFrom(r.stamp) < overdue {
+		if r.stamp < from || r.stamp >= until || r.fate == refused || r.gone != 0 || r.sent > ended || lapses.agesFrom(r.stamp) < overdue {
 			continue
 		}
 		if most++; (r.seen || r.fate == acked && r.answered < began) && !r.doubtful && r.stamp+longAge-earlyBy > ended {

@@ -31,16 +31,27 @@ var silences struct {
 }
 
 // agesFrom returns the time from which the age of a timestamp counts at the latest, but for lapses.
-func agesFrom(stamp time.Duration) time.Duration {
+func (all lapses) agesFrom(stamp time.Duration) time.Duration {
 	silences.Lock()
 	defer silences.Unlock()
 	from := max(stamp, min(stamp+(founding.to-founding.from)+publication, founding.to))
 	for _, s := range silences.all {
 		if stamp >= s.began-lastReading {
-			from = max(from, s.fenced+machineWait)
+			from = max(from, s.end(stamp, all))
 		}
 	}
 	return from
+}
+
+// end returns when a silence ends for a timestamp. For one from before a power cut of all, the outage is in the lag
+// already, and no machine can show that it stayed up. So only a fence that outlasts the outage adds to that.
+func (s *silence) end(stamp time.Duration, all lapses) time.Duration {
+	for _, l := range all {
+		if l.wrongBy == 0 && s.began <= l.from && l.allOff < s.fenced && stamp <= l.allOff {
+			return l.allOff + max(s.fenced-l.to, 0)
+		}
+	}
+	return s.fenced + machineWait
 }
 
 // noteBlinded is for a fault of the network, a master or a storage node. Without one, a server that stops has written nothing unheard.
