@@ -13,7 +13,7 @@ The leader and the servers write one key, so a slow leader must stop them to pub
 A slow leader that loses the race writes the key `time` alone, with what it has heard and the pauses that it has found. The next server to publish takes both over, and the [roll call](2437-b437-a-cell-from-just-before-a-failover.md) covers the seconds between.
 The leader claims a turn only for a new term, a move or a person's order, or while the cluster's version is below 6. The limit of 12 s is gone.
 
-**Open:** a server may still call the slow master's member of etcd. The simulation's etcd has no members, and the fix was not measured on real processes.
+A server may still call the slow master's member of etcd: see [B568](2568-b568-a-member-that-is-slow-towards-its-peers.md). The simulation's etcd has no members, and the fix was not measured on real processes.
 
 ## Test
 

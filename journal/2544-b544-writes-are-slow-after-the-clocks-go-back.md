@@ -14,7 +14,7 @@ None. No answer is wrong. Without the read, either new cells lose to older ones,
 
 ## Test
 
-None.
+`sim.TestBugAWriteReadsItsColumnAfterTheClocksGoBack`, which is expected to fail.
 
 ## Cost
 

@@ -978,3 +978,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2567](2567-b567-a-resumed-import-missed-a-slow-drop.md) B567: a resumed import missed a slow drop
 - [2574](2574-b574-compact-merged-empty-tablets.md) B574: `tern compact` merged the tablets of an emptied table
 - [2575](2575-b575-another-tables-backup-keeps-deleted-bytes.md) B575: another table's backup keeps deleted bytes
+- [2568](2568-b568-a-member-that-is-slow-towards-its-peers.md) B568: servers call a member of etcd that is slow towards its peers
+- [2569](2569-b569-a-thawed-server-logged-nothing.md) B569: a server that was frozen through an upgrade logged nothing (K42, K69)
+- [2572](2572-b572-moves-back-fill-the-record-of-the-time.md) B572: moves back to new lows fill the record of the time
+- [2573](2573-b573-a-slow-disk-under-etcd-stalls-reads.md) B573: reads of due cells wait while a master with a slow disk leads etcd
+- [2570](2570-b570-the-checks-of-expiry-were-loosened.md) B570: the checks of expiry were loosened (K78 to K80)
