@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent test of the time and the masters added 0.5 s to each sync of the master that led etcd, with limits of 3 and 10 s. In a repeat on a crowded machine, one round of three had a wait of 6.9 s and a cell that was 3.9 s late. None expired early or returned.
+An independent test of the time and the masters added 0.5 s to each sync of the master that led etcd, with limits of 3 and 10 s. It saw waits of up to 7 s, and cells as late. In a repeat on a crowded machine, one round of three had a wait of 6.9 s and a cell that was 3.9 s late. None expired early or returned.
 
 ## Cause
 
