@@ -18,7 +18,7 @@ Giving room back while keeping those would have made a long merge begin again wh
 
 ## Test
 
-`tablet.TestBugAMergeKeepsItsRoomAfterItsHugeCell` now runs real merges, in five cases. It replaces `TestBugAMergeOfAHugeCellStopsAllOthers` too, which called the deleted accounts. `TestAMergeKeepsLargeAndSmallCellsInOrder` checks the cells.
+`tablet.TestBugAMergeKeepsItsRoomAfterItsHugeCell` now runs real merges, in six cases. "Beside a medium cell" replaces `TestBugAMergeOfAHugeCellStopsAllOthers`, which called the deleted accounts: it fails if a huge cell may take all the room. `TestAMergeKeepsLargeAndSmallCellsInOrder` checks the cells.
 
 ## Cost
 

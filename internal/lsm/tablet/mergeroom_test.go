@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -117,6 +118,7 @@ func TestBugAMergeKeepsItsRoomAfterItsHugeCell(t *testing.T) {
 	for name, c := range map[string]struct {
 		files   [][]int // The MiB of each cell.
 		inWrite bool
+		second  int           // The MiB of the second merge's cell, unless it is huge.
 		begin   time.Duration // Of the second merge.
 		wait    time.Duration // The most that it may.
 	}{
@@ -124,6 +126,7 @@ func TestBugAMergeKeepsItsRoomAfterItsHugeCell(t *testing.T) {
 		"before a parked cell":  {files: [][]int{{1, 1}, {huge}}, inWrite: true, begin: time.Minute},
 		"between cells":         {files: [][]int{{huge, huge}}, inWrite: true, begin: time.Minute, wait: huge * time.Hour},
 		"while a cell is paced": {files: [][]int{{huge}}, begin: time.Minute},
+		"beside a medium cell":  {files: [][]int{{40}}, inWrite: true, second: 9, begin: time.Minute},
 		"many smaller cells":    {files: slices.Repeat([][]int{{3}}, 16), inWrite: true, begin: time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -136,7 +139,7 @@ func TestBugAMergeKeepsItsRoomAfterItsHugeCell(t *testing.T) {
 					}
 					r.flush(long)
 				}
-				r.apply(short, hugeCell("row", 0, huge<<20))
+				r.apply(short, hugeCell("row", 0, cmp.Or(c.second, huge)<<20))
 				r.flush(short)
 				merge := func(tab *Tablet, out Output) {
 					v := tab.View(r.pos)
