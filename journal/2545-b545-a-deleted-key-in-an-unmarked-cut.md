@@ -6,7 +6,7 @@
 
 ## Cause
 
-A cut from before its row, or before cluster version 6, looks like one that awaits its rows. A cut that is only a part of a key is not marked either. Nor can tablets merge where the catalog itself is cut.
+A cut from before its row, or before cluster version 6, looks like one that awaits its rows. A cut that is only a part of a key is not marked either. Nor can tablets merge where the catalog itself is cut. An empty tablet with no shorter key in it has nowhere to move its cut (B574).
 
 ## Fix
 

@@ -10,11 +10,11 @@ B92's fix moves a cut off a deleted row, up to the next row. A tablet with no ro
 
 ## Fix
 
-An empty tablet is cut at the shortest key within it, so it stays, on its server. It is merged only if each such key would give the deleted one away.
+An empty tablet is cut at the shortest key within it, so it stays, on its server. If each such key would give the deleted one away, its cut stays (B545). A first fix merged those, which still undid splits at consecutive keys.
 
 ## Test
 
-`sim.TestBugACompactionMergesTheTabletsOfAnEmptiedTable`.
+`sim.TestBugACompactionMergesTheTabletsOfAnEmptiedTable`, `sim.TestBugACompactionMergesEmptyTabletsWithConsecutiveStarts`.
 
 ## Cost
 

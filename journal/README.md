@@ -983,3 +983,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2572](2572-b572-moves-back-fill-the-record-of-the-time.md) B572: moves back to new lows fill the record of the time
 - [2573](2573-b573-a-slow-disk-under-etcd-stalls-reads.md) B573: reads of due cells wait while a master with a slow disk leads etcd
 - [2570](2570-b570-the-checks-of-expiry-were-loosened.md) B570: the checks of expiry were loosened (K78 to K80)
+- [2579](2579-b579-compact-passed-over-a-changed-tablet.md) B579: `tern compact` passed over a tablet that had just changed
+- [2580](2580-b580-a-new-leader-forgets-a-compaction.md) B580: a new leader forgets what `tern compact` had left to erase

@@ -28,8 +28,8 @@ func (t *Manager) moveCutsOffDeletedRows(table schema.Table) (failure error) {
 	moved := false
 	for i := 1; i < len(rows) && t.Ctx.Err() == nil; i++ {
 		ctx, cancel := context.WithTimeout(t.Ctx, catalogTimeout)
-		staying, err := t.serverMgr.Order(ctx, rows[i:i+1], control.Order{Verb: control.Vacate})
-		if len(staying) == 0 {
+		vacated, err := t.vacate(ctx, rows[i])
+		if vacated {
 			moved, err = true, t.mergeAtEnd(ctx, table, rows[i-1].Range)
 		}
 		if cancel(); errors.Is(err, context.DeadlineExceeded) {
@@ -42,6 +42,24 @@ func (t *Manager) moveCutsOffDeletedRows(table schema.Table) (failure error) {
 		return errors.Join(failure, t.expireLogs(t.Ctx))
 	}
 	return failure
+}
+
+// vacate gives control.Vacate to the tablet that begins where a listed one did, and reports whether it has cut a piece off.
+func (t *Manager) vacate(ctx context.Context, row catalog.Row) (bool, error) {
+	for retry := new(backoff.Backoff); ; {
+		staying, err := t.serverMgr.Order(ctx, []catalog.Row{row}, control.Order{Verb: control.Vacate})
+		if err == nil || !errs.KindOf(err).Retryable() {
+			return len(staying) == 0, err
+		}
+		if ended := retry.Wait(ctx); ended != nil {
+			return false, errors.Join(ended, err)
+		}
+		now, err := t.Catalog.RowAt(ctx, row.Table, row.Range.Start)
+		if err != nil || !bytes.Equal(now.Range.Start, row.Range.Start) {
+			return false, err
+		}
+		row = now
+	}
 }
 
 // mergeAtEnd joins the tablets that meet at the end of a range.

@@ -49,8 +49,7 @@ func (tg *Group) firstRow(ctx context.Context, table ids.Table, rows keys.Range)
 	return bytes.Clone(span.Block.Row(span.From)), nil
 }
 
-// Vacate carries out control.Vacate. The new cut is the shortest prefix of the first row that lies after the tablet's start.
-// An empty tablet may be awaiting a load, so it stays too: it is cut at the shortest key within it.
+// Vacate carries out control.Vacate. It never gives up a whole tablet: an empty one may be awaiting a load.
 func (tg *Group) Vacate(ctx context.Context, at wire.Location) (bool, error) {
 	tab := tg.find(&at)
 	if tab == nil {
@@ -62,13 +61,27 @@ func (tg *Group) Vacate(ctx context.Context, at wire.Location) (bool, error) {
 	if err != nil || bytes.HasPrefix(first, at.Range.Start) {
 		return false, err
 	}
-	if first != nil {
-		return tg.Split(ctx, at, [][]byte{first[:keys.Shared(first, at.Range.Start)+1]})
+	cut := laterCut(at.Range, first)
+	if cut == nil {
+		return false, nil
 	}
-	for n := 1; n < len(at.Range.Start); n++ {
-		if cut := keys.Prefix(at.Range.Start[:n]).End; at.Range.Contains(cut) {
-			return tg.Split(ctx, at, [][]byte{cut})
+	done, err := tg.Split(ctx, at, [][]byte{cut})
+	if !done && err == nil {
+		return false, tg.notServing()
+	}
+	return done, err
+}
+
+// laterCut returns the shortest prefix of a tablet's first row that lies after its start or, if it has no row, the shortest key within it.
+// It returns nil if every such key would give the start away.
+func laterCut(r keys.Range, first []byte) []byte {
+	if first != nil {
+		return first[:keys.Shared(first, r.Start)+1]
+	}
+	for n := 1; n < len(r.Start); n++ {
+		if cut := keys.Prefix(r.Start[:n]).End; r.Contains(cut) {
+			return cut
 		}
 	}
-	return true, nil // Any cut within it would give its start away.
+	return nil
 }
