@@ -382,11 +382,7 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 			r.Next.Contents.Slices[i].Bytes = s.Bytes
 		}
 	}
-	tg.mu.Lock()
-	for _, d := range realDrops(wanted) {
-		d.at.noteDrop(d.rows, tg.Late.Arrive())
-	}
-	tg.mu.Unlock()
+	tg.noteDrops(realDrops(wanted))
 	began := time.Now()
 	// Reads go on while its caller waits. Nobody is told of the drop before they see it.
 	err = tg.whilePaused(batch, pausing{commit: func(revisions []maintenance.Revision, _ *attempt) error {
@@ -418,6 +414,14 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 		return errs.New(errs.Unknown, "%s lost a tablet while it was dropping rows", tg.Owner.Name)
 	}
 	return nil
+}
+
+func (tg *Group) noteDrops(drops []*waitingDrop) {
+	tg.mu.Lock()
+	defer tg.mu.Unlock()
+	for _, d := range drops {
+		d.at.noteDrop(d.rows, tg.Late.Arrive())
+	}
 }
 
 func (tg *Group) rememberDrops(batch []*tabletState, committed map[*tabletState][]*waitingDrop) {

@@ -191,7 +191,7 @@ var mutants = []mutant{
 	},
 	{
 		"ignore that a drop was called off", "internal/tabletserver/tabletgroup/drophistory.go",
-		"if past.cancels && later &&", "if false &&",
+		"(past.cancels ||", "(false ||",
 		[]string{"TestACancelledDropTakesNobodysNextWrite"},
 	},
 	{
