@@ -14,12 +14,12 @@ None yet. A longer trail only moves the limit, and is read whole at each connect
 At a broker that uses packet IDs again at once, none is possible: an old queue's draft and a draft that is sent anew are the same packet.
 A gap in the packet IDs would show an old queue of any age. But nothing shows where that ends, so every later message would have to become a letter.
 
-A new standby wrote its very first messages though a peer had corrected them, in case they were new. That guess is deleted: they become letters, as later ones do, and if they are new the peer writes them.
-`ingest.TestANewStandbyWritesAValueThatReturns` asserted the guess. It is now `TestAValueThatReturnsToANewStandbyIsKeptUntilItsPeerWritesIt`, and `TestBugANewStandbysFirstMessagesUndoNoCorrection` has the other history.
+A new standby writes its very first messages though a peer has corrected them, in case they are new. `ingest.TestANewStandbyWritesAValueThatReturns` has that other history.
+To delete the guess lost messages, and was undone: see [B576](2576-b576-a-new-standby-skipped-new-messages.md).
 
 ## Test
 
-`ingest.TestBugAQueueThatIsOlderThanTheTrailUndoesCorrections`, which is expected to fail.
+`ingest.TestBugAQueueThatIsOlderThanTheTrailUndoesCorrections` and `TestBugANewStandbyUndoesADeleteIfItsPeerHasReconnected`, which are expected to fail.
 
 ## Cost
 

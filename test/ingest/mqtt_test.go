@@ -196,7 +196,7 @@ func TestBugABridgeWritesToNoLaterTableOfTheSameName(t *testing.T) {
 }
 
 // The first bridge's backlog is from before the standby's session, so the standby has notes of messages that it never gets.
-func TestAValueThatReturnsToANewStandbyIsKeptUntilItsPeerWritesIt(t *testing.T) {
+func TestANewStandbyWritesAValueThatReturns(t *testing.T) {
 	t.Parallel()
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
 	start, publish := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command(), name) }, mosquitto.publisher()
@@ -208,11 +208,10 @@ func TestAValueThatReturnsToANewStandbyIsKeptUntilItsPeerWritesIt(t *testing.T) 
 	first.stop()
 	r.send(publish, "truck", 10, "on")
 	standby.until("the standby has settled all", func() bool { return standby.written() == 10 })
-	testkit.Equal(t, "the letters", r.letterCount(), 10)
-	start("first").until("the rows have the last value", func() bool { return r.having("on") == 10 })
+	testkit.Equal(t, "the rows with the last value", r.having("on"), 10)
 }
 
-// B427. Both bridges get the same packets as in the test above, until the standby has settled all.
+// B427. The standby is the older session, so no backlog is from before it.
 func TestBugANewStandbysFirstMessagesUndoNoCorrection(t *testing.T) {
 	t.Parallel()
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
@@ -231,4 +230,44 @@ func TestBugANewStandbysFirstMessagesUndoNoCorrection(t *testing.T) {
 	way.reset(mosquitto)
 	standby.until("the drafts are settled", func() bool { return standby.written() == 10 })
 	testkit.Equal(t, "the corrections", r.having("final"), 10)
+}
+
+// B427.
+func TestBugANewStandbyUndoesADeleteIfItsPeerHasReconnected(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	start := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command(), name) }
+	start("first").stop()
+	standby, first := start("standby"), start("first")
+	standby.signal(syscall.SIGSTOP)
+	r.send(mosquitto.publisher(), "truck", 1, "x")
+	first.until("it is written", func() bool { return first.written() == 1 })
+	r.tern("delete readings truck0" + nineInKey).exits(0)
+	standby.signal(syscall.SIGCONT)
+	standby.until("it is settled", func() bool { return standby.written() > 0 })
+	if r.having("x") > 0 {
+		testkit.KnownBug(t, 427)("the deleted reading is back")
+	}
+}
+
+// B576. The backlog is from before the standby's session, and ends with the value that is then sent anew.
+func TestBugANewStandbyKeepsAMessageThatEqualsTheEndOfABacklog(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	start, publish := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command(), name) }, mosquitto.publisher()
+	start("first").stop()
+	for _, value := range []string{"on", "off", "on"} {
+		r.send(publish, "truck", 1, value)
+		r.send(publish, "van", 1, value)
+	}
+	standby, first := start("standby"), start("first")
+	first.until("the backlog is written", func() bool { return first.written() == 6 })
+	first.stop()
+	for i, device := range []string{"truck", "bus", "van"} { // With the bus, the standby is past its first messages.
+		r.tern("delete readings %s0%s", device, nineInKey).exits(0)
+		r.send(publish, device, 1, "on")
+		standby.until("the message is settled", func() bool { return standby.written() == i+1 })
+	}
+	testkit.Equal(t, "the rows", r.having("on"), 2)
+	testkit.Equal(t, "the van's letters", r.letterCount(), 1)
 }

@@ -103,6 +103,21 @@ func (s *Session) share(ctx context.Context, peers peers, r round, write func() 
 	for _, i := range items {
 		i.done[i.index] = i.account.pass(peers, i.message().Topic, i.hash)
 	}
+	// A new session has notes of messages from before it began, if a peer has since returned to a backlog. Its first message is none of those.
+	if s.opensAfterBacklog() {
+		stale := map[*account]bool{}
+		for _, i := range items {
+			if a := i.account; len(a.ahead[peers.own]) > 0 || stale[a] {
+				a.ahead[peers.own], stale[a] = nil, true
+				i.done[i.index] = a.pass(peers, i.message().Topic, i.hash)
+			}
+		}
+		if len(stale) < len(accounts) {
+			s.endOpening()
+		}
+	} else if len(accounts) > 0 {
+		s.endOpening()
+	}
 	if err := s.keepDoubtful(ctx, peers.own, accounts); err != nil {
 		return err
 	}
@@ -135,8 +150,8 @@ func (s *Session) keepDoubtful(ctx context.Context, epoch string, accounts map[s
 		if key := slices.Concat(a.ahead[column]...); len(key) > 0 && a.passed {
 			letters.batch.Add(key, tern.DeleteFamily(letterFamily))
 		}
-		// If the last to be written equals it, it has lost nothing, though it be new.
-		superseded := len(a.ahead[epoch]) > 0 && !slices.Equal(a.ahead[epoch][len(a.ahead[epoch])-1], a.hash)
+		// A message that was sent or written twice is noted twice, and does not correct itself.
+		superseded := slices.ContainsFunc(a.ahead[epoch], func(h []byte) bool { return !slices.Equal(h, a.hash) })
 		if delete(a.ahead, column); !superseded || a.last.row().Key == nil {
 			continue
 		}

@@ -59,6 +59,7 @@ type Session struct {
 	tenure, dialled  *Tenure    // The present one, and that of the latest attempt to connect.
 	history          history    // See historyFor. As of the last claim.
 	adder            Connection // The last whose claim added to the history.
+	opening          []string   // The peers' holders when it last began. Nil once the session is past its first messages.
 
 	// Only rounds use these.
 	patience time.Duration // With a peer's turn.
@@ -257,7 +258,7 @@ func (s *Session) claim(ctx context.Context) error {
 	s.mu.Lock()
 	current, begun, first := s.current, s.begun, s.claimed == nil
 	s.mu.Unlock()
-	holder, after, adds := rand.Text(), new(record), false
+	holder, before, after, adds := rand.Text(), new(record), new(record), false
 	err := s.update(ctx, func(r *record) (map[string]entry, error) {
 		old := r.sessions[s.Name]
 		if after = r; old.Holder == holder {
@@ -267,6 +268,7 @@ func (s *Session) claim(ctx context.Context) error {
 		}
 		e := s.own.following(old, begun)
 		e.Holder = holder
+		before.sessions, before.History = maps.Clone(r.sessions), r.History
 		adds = !slices.Equal(r.History.latest(e.Epochs[e.Broker]).Filters, e.Filters)
 		r.sessions[s.Name] = e
 		r.learn()
@@ -282,6 +284,9 @@ func (s *Session) claim(ctx context.Context) error {
 	defer s.mu.Unlock()
 	if s.holder, s.claimed, s.peers = holder, current, s.peersIn(after); adds {
 		s.adder = current
+	}
+	if s.opening = nil; begun != "" {
+		s.opening = s.peersHolders(before)
 	}
 	s.history = after.historyFor(after.sessions[s.Name], s.bridge.family)
 	if s.begun == begun {

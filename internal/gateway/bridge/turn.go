@@ -34,8 +34,9 @@ func (p peers) equal(q peers) bool {
 
 // turn is a time in which none of a session's peers writes. The fence stops a round whose turn has ended, or that has new peers.
 type turn struct {
-	id    string // Empty if there are no peers.
-	peers peers
+	id      string // Empty if there are no peers.
+	peers   peers
+	holders []string // See peersHolders.
 }
 
 func (s *Session) peersIn(r *record) peers {
@@ -59,6 +60,30 @@ func (s *Session) peersIn(r *record) peers {
 		}
 	}
 	return found
+}
+
+// peersHolders changes whenever a peer connects to its broker.
+func (s *Session) peersHolders(r *record) (holders []string) {
+	for name, e := range r.sessions {
+		if name != s.Name && r.overlaps(name, s.own) {
+			holders = append(holders, e.Holder)
+		}
+	}
+	slices.Sort(holders)
+	return holders
+}
+
+// opensAfterBacklog reports whether the session is at its very first messages, and a peer has connected since it began.
+func (s *Session) opensAfterBacklog() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.opening != nil && s.turn.id != "" && !slices.Equal(s.opening, s.turn.holders)
+}
+
+func (s *Session) endOpening() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.opening = nil
 }
 
 // inTurn calls write in a turn of the session's, which may be nil.
@@ -126,6 +151,7 @@ type waiter struct {
 // advance returns the entries that take the turn, or else a place in line.
 func (w *waiter) advance(r *record) (map[string]entry, error) {
 	own := r.sessions[w.Name]
+	w.want.holders = w.peersHolders(r)
 	if w.want.peers, w.has = w.peersIn(r), true; own.Turn == w.want.id {
 		return nil, nil
 	}
