@@ -28,8 +28,10 @@ Earlier exports, dumps and `scan --json` of binary data can need `--escaped`, wh
 
 That cost was worse than the bug, so the export's part was undone: see [B488](2488-b488-exports-escaped-letters.md). Other layouts still refuse these paths.
 
-## Closed
+## Closed in part
 
 An export now vouches for just the lines that may have a path, in a way that no reader of the format notices: quotes round the timestamp, or a space in the JSON. Parquet has always had the name of its schema.
 Without that, such a field is a bad line. So some text exports of 0.1.0 need `--escaped`. Fields with `\x00`, `\x5c` or a line break, or that begin with an escape, do not.
 `c++\x86\x64` and `c#\x86` are doubted too. `transfer.TestBugAPathInAnExportsLayoutIsImportedAsAByte` and `TestAnExportVouchesForAllThatMayBeAPath` show both sides. A case in `ambiguity_test.go` asserted the guess, and now has the quotes.
+
+That doubted nearly all Latin-1 text, so [B577](2577-b577-earlier-exports-were-refused.md) narrowed it to likely paths. `transfer.TestBugAPathThatIsSpeltLikeLatin1IsImportedAsBytes` shows the rest, and is expected to fail.

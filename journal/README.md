@@ -985,3 +985,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2570](2570-b570-the-checks-of-expiry-were-loosened.md) B570: the checks of expiry were loosened (K78 to K80)
 - [2579](2579-b579-compact-passed-over-a-changed-tablet.md) B579: `tern compact` passed over a tablet that had just changed
 - [2580](2580-b580-a-new-leader-forgets-a-compaction.md) B580: a new leader forgets what `tern compact` had left to erase
+- [2576](2576-b576-a-new-standby-skipped-new-messages.md) B576: a new MQTT standby skipped new messages
+- [2577](2577-b577-earlier-exports-were-refused.md) B577: exports of 0.1.0 with Latin-1 or binary values were refused

@@ -32,6 +32,8 @@ var (
 	numbered = regexp.MustCompile(`^[^\\]*(\\x(0[1-8]|[1-9]\d)[^\\]*)+$`)
 	// platforms matches if every escape begins the name of one, after some text.
 	platforms = regexp.MustCompile(`^[^\\]+(\\x(86|64)[^\\]*)+$`)
+	// folders matches if every escape begins a likely name: a platform, a word, or a number that no letter or escape follows.
+	folders = regexp.MustCompile(`^[^\\]+(\\x((86|data|debug|cache)[^\\]*|\d{2,}([-_.][^\\]+|$)))+$`)
 	// lineBreak finds the escapes that ordinary text has.
 	lineBreak = regexp.MustCompile(`\\x0[9ad]`)
 	// vouchedCSV finds a quoted timestamp after a family that is not quoted, which only an export writes.
@@ -48,16 +50,16 @@ func (e *entries) unescape(text []byte) ([]byte, error) {
 		return text, nil
 	}
 	if e.escapes == Cautious && mayBePlain(text, e.asExported && (e.vouched || !mayBePath(text))) {
-		return nil, fmt.Errorf(`in '%.64s', \x may be text or may begin a byte: give --literal to keep it as it is, or --escaped`, text)
+		return nil, fmt.Errorf(`in '%.64s', \x may be text or may begin a byte: give --escaped for bytes, as in an export, or --literal to keep it as it is`, text)
 	}
 	return keys.AppendUnescaped(text[:0], text)
 }
 
-// mayBePath reports whether an export's spelling of some bytes is also that of a path, as bin\x86 is.
+// mayBePath reports whether an export's spelling of some bytes is also that of a path, as bin\x86 is and M\xfcller is not.
 // An export vouches for such a line, in a way that other readers do not notice.
 func mayBePath(text []byte) bool {
 	return bytes.IndexByte(text, '\\') > 0 && !noName.Match(text) && !lineBreak.Match(text) &&
-		(afterName.Match(text) || afterRoot.Match(text) || platforms.Match(text))
+		(afterName.Match(text) && folders.Match(text) || afterRoot.Match(text) || platforms.Match(text))
 }
 
 // needsVouching takes some cells of a row, and the line that they have become.

@@ -55,6 +55,32 @@ func TestBugAPathInAnExportsLayoutIsImportedAsAByte(t *testing.T) {
 	newRig(t).checkMeanings(cases...)
 }
 
+// B376. The path must be kept, or its line refused.
+func TestBugAPathThatIsSpeltLikeLatin1IsImportedAsBytes(t *testing.T) {
+	got, bad := newRig(t).outcome(&Import{}, "t", CSV, cellHeader+"\n"+`k,f,a,1,out\xfeed`+"\n")
+	if got != `k f:a@1=out\xfeed` && !strings.Contains(bad, "--literal") {
+		testkit.KnownBug(t, 376)("the import stored %q, and set aside %q", got, bad)
+	}
+}
+
+// B577. The lines are as 0.1.0 exports them.
+func TestBugAnExportThatDoesNotVouchNeedsNoFlagForLatin1OrBinary(t *testing.T) {
+	r, tables := newRig(t), 0
+	for spelt, raw := range map[string]string{
+		`M\xfcller`: "M\xfcller", `21\xb0C`: "21\xb0C", `caf\xe9`: "caf\xe9", `Gr\xf6\xdfe`: "Gr\xf6\xdfe", `it\x92s`: "it\x92s",
+		`truck\x10\x96\x01`: "truck\x10\x96\x01", `a\x01b`: "a\x01b", `red\x1b[0m`: "red\x1b[0m", `truck-7\xff`: "truck-7\xff",
+	} {
+		for format, text := range map[Format]string{
+			CSV:       cellHeader + "\nk,f,a,1," + spelt,
+			JSONLines: fmt.Sprintf(`{"key":"k","cells":[{"family":"f","qualifier":"a","timestamp":1,"value":%q}]}`, spelt),
+		} {
+			tables++
+			got, bad := r.outcome(&Import{}, fmt.Sprint("t", tables), format, text+"\n")
+			testkit.Equal(t, text, got+bad, "k f:a@1="+raw)
+		}
+	}
+}
+
 // B376.
 func TestAnExportVouchesForAllThatMayBeAPath(t *testing.T) {
 	r := newRig(t)
