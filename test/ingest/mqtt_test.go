@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -240,11 +241,13 @@ func TestBugANewStandbyUndoesADeleteIfItsPeerHasReconnected(t *testing.T) {
 	start("first").stop()
 	standby, first := start("standby"), start("first")
 	standby.signal(syscall.SIGSTOP)
+	r.send(mosquitto.publisher(), "truck", 1, "draft")
+	r.send(mosquitto.publisher(), "van", 5, strings.Repeat("v", 900_000)) // So the correction comes in a later round.
 	r.send(mosquitto.publisher(), "truck", 1, "x")
-	first.until("it is written", func() bool { return first.written() == 1 })
+	first.until("all is written", func() bool { return first.written() == 7 })
 	r.tern("delete readings truck0" + nineInKey).exits(0)
 	standby.signal(syscall.SIGCONT)
-	standby.until("it is settled", func() bool { return standby.written() > 0 })
+	standby.until("all is settled", func() bool { return standby.written() >= 7 })
 	if r.having("x") > 0 {
 		testkit.KnownBug(t, 427)("the deleted reading is back")
 	}
