@@ -2,7 +2,7 @@
 
 B199 to B316 were shown on the program of 0.1.0 (57eaad95), as separate processes. Later numbers come from further independent tests, of that program and of the fixes.
 A fixed bug's entry says what is left of its kind. The [README](../README.md#known-issues) has a line for each open bug, and [1041](1041-record-of-the-known-issues-of-0.1.0.md) has the details of those below B199.
-Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others are open.
+Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts of B92, B105 and B172. The others are open.
 
 ## Lost data: disks, masters and the off-site copy
 
@@ -192,7 +192,7 @@ Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others 
 | [B350](2350-b350-put-took-a-date-for-1970.md) | `--timestamp 20270108` meant a time in 1970. | fixed |
 | [B351](2351-b351-import-needed-a-master.md) | An import failed while no master led. | fixed |
 | [B352](2352-b352-csv-is-cut-within-a-value.md) | An answer in CSV can be cut within a value. | open |
-| [B353](2353-b353-a-stuck-write-holds-up-its-row.md) | A write that cannot be synced holds up reads of its row. | open |
+| [B353](2353-b353-a-stuck-write-holds-up-its-row.md) | A write that cannot be synced holds up reads of its row. | partly fixed |
 | [B354](2354-b354-a-drop-landed-after-its-call.md) | A drop of rows landed after its call had returned. | fixed |
 | [B355](2355-b355-a-slow-leader-stops-expiry.md) | A leader with a slow link stops expiry. | fixed |
 | [B356](2356-b356-a-slow-leader-fences-nobody.md) | A leader with a slow link fences nobody. | fixed |
@@ -215,9 +215,9 @@ Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others 
 | [B373](2373-b373-a-pause-is-measured-short.md) | Slow polls hide a part of a pause. | fixed |
 | [B374](2374-b374-one-page-of-tables.md) | Stock clients list only the first page of tables. | fixed |
 | [B375](2375-b375-an-addition-counts-twice.md) | A retried addition counts twice. | fixed, but for B475 |
-| [B376](2376-b376-a-path-is-read-as-a-byte.md) | An import reads the end of a path as a byte. | open |
+| [B376](2376-b376-a-path-is-read-as-a-byte.md) | An import reads the end of a path as a byte. | partly fixed |
 | [B377](2377-b377-a-test-of-syncs-failed-in-its-set-up.md) | A test of syncs failed by chance in its set-up. | fixed |
-| [B378](2378-b378-an-idle-tablet-is-measured-amid-noise.md) | An idle tablet's memory is measured amid other work. | open |
+| [B378](2378-b378-an-idle-tablet-is-measured-amid-noise.md) | An idle tablet's memory is measured amid other work. | partly fixed |
 | [B379](2379-b379-sync-confirmed-unread-objects.md) | `sync` confirmed a point whose objects it had not read. | fixed |
 | [B380](2380-b380-a-pin-without-claims-passed-for-unneeded.md) | A pin from 0.1.0 passed for unneeded. | fixed |
 | [B381](2381-b381-two-copies-without-conditional-writes.md) | Without conditional writes, two `copy-out`s to one place both succeeded. | fixed |
@@ -255,7 +255,7 @@ Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others 
 | [B413](2413-b413-a-namesake-ended-a-bridge.md) | A namesake at another broker ended a bridge whose broker was down. | fixed |
 | [B414](2414-b414-two-tables-one-session.md) | Bridges of two tables shared one session for ever. | fixed |
 | [B415](2415-b415-the-age-of-letters.md) | Dead letters expired too soon, or never. | partly fixed |
-| [B416](2416-b416-wholly-other-filters.md) | Wholly other filters stranded the queued messages. | partly fixed |
+| [B416](2416-b416-wholly-other-filters.md) | Wholly other filters stranded the queued messages. | fixed |
 | [B417](2417-b417-retained-messages-in-doubt.md) | Retained messages were dropped in silence, or put back. | fixed |
 | [B418](2418-b418-letters-and-clocks.md) | Letters were ordered by their bridges' clocks. | fixed |
 | [B419](2419-b419-one-batch-past-memory.md) | One compressed Kafka batch took a bridge past its memory. | fixed |
@@ -264,10 +264,10 @@ Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others 
 | [B422](2422-b422-a-master-could-not-rejoin-from-a-mount-point.md) | A master whose `etcd` folder was a mount point could not rejoin. | fixed |
 | [B423](2423-b423-a-bucket-that-limits-requests.md) | A bucket that limits the size of requests was adopted. | fixed |
 | [B424](2424-b424-a-master-was-removed-unasked.md) | `remove-master` did not ask whether nodes knew another master. | fixed |
-| [B425](2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | open |
+| [B425](2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | fixed |
 | [B426](2426-b426-an-equal-message-is-passed-over.md) | A new MQTT message that equals a written one is passed over. | open, given up |
 | [B427](2427-b427-a-queue-older-than-the-trail.md) | A queue that is older than the trail undoes corrections. | open |
-| [B428](2428-b428-moves-fill-the-record-of-the-time.md) | Moves fill the record of the time. | open |
+| [B428](2428-b428-moves-fill-the-record-of-the-time.md) | Moves fill the record of the time. | partly fixed |
 | [B429](2429-b429-one-token-held-all-http-room.md) | One token could hold all the room for large HTTP bodies. | fixed |
 | [B430](2430-b430-the-oracle-missed-a-failover.md) | The oracle of expiry missed a failover that a timestamp fell in. | fixed |
 | [B431](2431-b431-a-volume-was-listed-in-one-call.md) | A large volume had to be listed in one call. | fixed |
@@ -275,8 +275,8 @@ Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others 
 | [B433](2433-b433-namesakes-had-no-peers.md) | A namesake's topics hid a standby from its peer. | fixed |
 | [B434](2434-b434-a-limited-import-gave-up.md) | An import gave up while it wrote at its token's full rate. | fixed |
 | [B435](2435-b435-cancelled-calls-with-long-headers.md) | A flood of cancelled calls could still hold up a connection's writes. | fixed |
-| [B436](2436-b436-memory-that-no-budget-counts.md) | The largest row takes a server over its memory limit. | open |
-| [B437](2437-b437-a-cell-from-just-before-a-failover.md) | A cell from just before a failover waits for a leader. | open |
+| [B436](2436-b436-memory-that-no-budget-counts.md) | The largest row takes a server over its memory limit. | fixed |
+| [B437](2437-b437-a-cell-from-just-before-a-failover.md) | A cell from just before a failover waits for a leader. | fixed |
 | [B438](2438-b438-an-overwritten-value-after-version-1.md) | A confirmed upgrade from version 1 brings back an overwritten value. | open, given up |
 | [B439](2439-b439-an-earlier-recovery-voided-the-copies.md) | After a recovery that lost nothing, an uncommitted change voided the saved records. | fixed |
 | [B440](2440-b440-a-removed-masters-folder-panicked.md) | `recover-master` panicked on the folder of a removed master. | fixed |
@@ -297,9 +297,9 @@ Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others 
 | [B455](2455-b455-counts-before-the-first-scrape.md) | Alerts missed what was counted before the first scrape. | fixed |
 | [B456](2456-b456-stuck-repairs-under-load.md) | `TernRepairsStuck` did not fire under load. | fixed |
 | [B457](2457-b457-a-late-node-after-a-recovery.md) | A storage node that missed a recovery's vote stayed out. | fixed |
-| [B458](2458-b458-merges-of-large-cells-take-turns.md) | A long merge with one huge cell stops other merges of large cells. | open |
+| [B458](2458-b458-merges-of-large-cells-take-turns.md) | A long merge with one huge cell stops other merges of large cells. | fixed |
 | [B459](2459-b459-one-late-answer-refused-a-removal.md) | One late answer refused the removal of a master. | fixed |
-| [B460](2460-b460-an-unrolled-log-ignores-an-unmounted-disk.md) | A log that could not roll ignores an unmounted disk. | open |
+| [B460](2460-b460-an-unrolled-log-ignores-an-unmounted-disk.md) | A log that could not roll ignores an unmounted disk. | fixed |
 | [B461](2461-b461-an-upgrade-to-wrong-folders.md) | An upgrade to wrong folders was confirmed. | fixed |
 | [B462](2462-b462-a-hung-witness-stalled-rolls.md) | A witness whose disk hung stalled rolls. | fixed |
 | [B463](2463-b463-a-large-write-took-the-room-for-drops.md) | A large write took the room for a rewrite. | fixed |
@@ -311,29 +311,116 @@ Of those, B87 and B198 are fixed, and so are parts of B172 and B176. The others 
 | [B469](2469-b469-a-slow-leader-stalled-reads.md) | A slow leader stalled reads of expiring cells. | fixed, but for B485 |
 | [B470](2470-b470-a-slow-leader-recovered-late.md) | A slow leader recovered late. | fixed |
 | [B471](2471-b471-claims-lock-each-other-out.md) | Two tokens kept each other from large rows for ever. | fixed |
-| [B472](2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | partly fixed |
+| [B472](2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | fixed |
 | [B473](2473-b473-a-limited-token-evicts-itself.md) | A token with a limit evicted its own HTTP writes. | fixed |
-| [B474](2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | partly fixed |
+| [B474](2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | fixed |
 | [B475](2475-b475-unmarked-additions.md) | An addition that an older Go client retries counts twice. | open |
 | [B476](2476-b476-idle-connections-cut-uploads.md) | Idle connections cut steady uploads. | fixed |
 | [B477](2477-b477-skipping-a-batch-skips-more.md) | To skip a large batch skipped earlier messages too. | fixed |
-| [B478](2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | partly fixed |
+| [B478](2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | fixed |
 | [B479](2479-b479-namesakes-at-one-address.md) | Namesakes at one address dropped retained messages. | fixed |
 | [B480](2480-b480-a-standby-misses-its-notes.md) | A standby missed its notes. | fixed |
 | [B481](2481-b481-flapping-link-ends-bridge.md) | A link that kept failing ended a bridge. | fixed |
 | [B482](2482-b482-letter-outlasts-its-correction.md) | A draft's letter outlasted its correction. | fixed |
 | [B483](2483-b483-letters-miss-a-limit.md) | Letters missed an age limit that had been shorter. | fixed |
 | [B484](2484-b484-outage-ends-the-check-of-case.md) | An outage ended a bridge's check of case. | fixed |
-| [B485](2485-b485-reads-wait-while-a-slow-master-leads.md) | Reads of expiring cells wait while a slow master leads. | open |
+| [B485](2485-b485-reads-wait-while-a-slow-master-leads.md) | Reads of expiring cells wait while a slow master leads. | partly fixed |
 | [B486](2486-b486-noted-twice.md) | A message that was noted twice left a letter. | fixed |
 | [B487](2487-b487-cut-off-standby.md) | A standby that was cut off for 7 days wrote its queue. | fixed |
 | [B488](2488-b488-exports-escaped-letters.md) | Exports escaped letters and digits. | fixed |
 | [B489](2489-b489-paths-of-several-escapes.md) | Paths of several escapes became bytes. | fixed |
 | [B490](2490-b490-an-export-resumed-twice.md) | An export of 0.1.0 could be resumed only once. | fixed |
 | [B491](2491-b491-totals-with-units.md) | Totals with units or a later label became rows. | fixed |
-| [B492](2492-b492-brokers-go-by-address.md) | Brokers are told apart by address alone. | open |
+| [B492](2492-b492-brokers-go-by-address.md) | Brokers are told apart by address alone. | partly fixed |
 | [B493](2493-b493-a-damaged-note-passed-for-torn.md) | A damaged note could pass for a torn one. | fixed |
 | [B494](2494-b494-the-oracle-and-a-move-that-is-put-off.md) | The oracle of expiry missed a move forward that was put off. | fixed |
+| [B495](2495-b495-a-parquet-export-could-not-be-resumed.md) | An export to Parquet could not be resumed. | fixed |
+| [B496](2496-b496-documents-disagreed.md) | Documents disagreed in 30 places. | fixed |
+| [B497](2497-b497-the-commit-step-was-written-three-times.md) | A drop of other rows refused relayed writes. | fixed |
+| [B498](2498-b498-an-owner-short-of-memory-held-up-its-group.md) | An owner that was short of memory held up its relay group. | fixed |
+| [B499](2499-b499-relayed-writes-were-never-bulk-work.md) | Relayed writes were never bulk work. | fixed |
+| [B500](2500-b500-damage-was-reported-as-busy.md) | Damage under an update was reported as busy. | fixed |
+| [B501](2501-b501-the-client-gave-up-at-the-limit-of-a-recovery.md) | The client gave up at the very limit of a recovery. | fixed |
+| [B502](2502-b502-alerts-ignored-relayed-writes.md) | Two alerts ignored relayed writes and reductions. | fixed |
+| [B503](2503-b503-short-deadlines-turned-writers-to-the-owners.md) | Short deadlines turned a large cluster's writers to the owners. | fixed |
+| [B504](2504-b504-one-slow-owner-paused-a-wide-write.md) | One slow owner held a wide write for half a minute. | fixed |
+| [B505](2505-b505-two-tests-of-rolls-failed-by-chance.md) | Two tests of rolls failed by chance. | fixed |
+| [B506](2506-b506-a-failover-strands-an-mqtt-queue.md) | A failover stranded an MQTT queue. | fixed |
+| [B507](2507-b507-a-repeat-rewrites-its-letter.md) | A retained message that came again rewrote its letter. | fixed |
+| [B508](2508-b508-a-failed-replay-clears-the-mark.md) | A failed replay cleared a letter's mark. | fixed |
+| [B509](2509-b509-timestamp-replaced-a-files-times.md) | --timestamp replaced a file's times. | fixed |
+| [B510](2510-b510-unread-letters-outlive-the-limit.md) | Letters that a bridge may not read outlive the age limit. | open |
+| [B511](2511-b511-curl-through-an-http2-proxy.md) | Curl cannot write through an HTTP/2 proxy. | open |
+| [B512](2512-b512-a-stock-client-without-keepalive.md) | A stock client without keepalive hangs when its gateway moves. | open |
+| [B513](2513-b513-one-tablet-stops-all-points.md) | One tablet stops all off-site points. | open |
+| [B514](2514-b514-a-fast-log-stops-all-points.md) | A log that outruns its uploads stops all off-site points. | open |
+| [B515](2515-b515-garbage-outlasts-weekly-reboots.md) | Garbage outlasted its bounds under weekly reboots. | fixed |
+| [B516](2516-b516-points-were-judged-by-row.md) | The promise check judged points row by row. | fixed |
+| [B517](2517-b517-the-history-forgot-too-soon.md) | A busy server refused writes that conflicted with nothing. | fixed |
+| [B518](2518-b518-one-huge-dead-row.md) | No scan or count could pass one huge dead row. | fixed |
+| [B519](2519-b519-a-test-accepted-a-short-answer.md) | The tablet's test against its model accepted a short answer. | fixed |
+| [B520](2520-b520-a-failover-after-a-power-cut-delayed-expiry.md) | A failover just after a power cut delayed its last cells. | fixed |
+| [B521](2521-b521-a-default-domain-ignored-a-given-one.md) | A default domain ignored a given one. | fixed |
+| [B522](2522-b522-a-storage-node-called-any-address.md) | A storage node called any address. | fixed |
+| [B523](2523-b523-drains-and-cancels-multiplied-volumes.md) | Drains and cancels multiplied volumes. | fixed |
+| [B524](2524-b524-a-seal-overran-a-capacity-without-need.md) | A seal overran a capacity without need. | partly fixed |
+| [B525](2525-b525-a-recovery-waited-for-the-room-of-a-merge.md) | A recovery waited for the room of a merge. | fixed by B458 |
+| [B526](2526-b526-two-tests-of-logs-gave-way.md) | Two tests of logs gave way. | fixed |
+| [B527](2527-b527-some-power-cuts-wait-for-a-person.md) | Some power cuts wait for a person. | open |
+| [B528](2528-b528-a-recovery-waits-for-two-unreadable-journals.md) | A recovery waits for two unreadable journals. | open |
+| [B529](2529-b529-nothing-is-recovered-on-disks-that-others-have-filled.md) | Nothing is recovered on disks that others have filled. | open |
+| [B530](2530-b530-what-slow-starts-of-storage-nodes-explain.md) | What slow starts of storage nodes explain. | K38 explained by reading; K59 open |
+| [B531](2531-b531-a-recovery-test-had-lost-its-case.md) | A test of recovery had lost its case (K96). | fixed |
+| [B532](2532-b532-a-resume-forgot-bad-lines.md) | A resumed import forgot the lines that it had left out. | fixed |
+| [B533](2533-b533-totals-before-an-underscore.md) | Totals passed if an underscore followed them in the key. | fixed |
+| [B534](2534-b534-a-header-that-swaps-cases.md) | A second header that swapped V and v passed for a repeat. | fixed |
+| [B535](2535-b535-old-stalls-shielded-another-server.md) | A server whose stalls were over kept another from being fenced. | partly fixed |
+| [B536](2536-b536-a-slow-server-keeps-its-tablets.md) | A server that is merely slow keeps its tablets. | open |
+| [B537](2537-b537-an-unaccepted-connection-at-a-stop.md) | A write on a connection that a stopping server never accepted is unknown. | open |
+| [B538](2538-b538-a-distant-server-was-called-not-served.md) | The status called a distant server's tablets not served. | fixed |
+| [B539](2539-b539-a-shunned-server-was-fenced-again.md) | A shunned server was fenced again every 20 s. | fixed |
+| [B540](2540-b540-queued-flushes-starved-a-handover.md) | Queued flushes held up a stopping server's handover. | fixed |
+| [B541](2541-b541-a-wait-for-an-owner-that-relays-miss.md) | A wide write waits 10 s for an owner that only the relays miss. | open |
+| [B542](2542-b542-endless-retries-logged-nothing.md) | Endless retries logged nothing. | fixed |
+| [B543](2543-b543-only-a-direct-rise-barred-old-masters.md) | Only a direct rise from version 3 barred its masters. | fixed |
+| [B544](2544-b544-writes-are-slow-after-the-clocks-go-back.md) | Writes with the server's time are slow after the clocks go back (K62). | open |
+| [B545](2545-b545-a-deleted-key-in-an-unmarked-cut.md) | A deleted key stays in a cut that has no mark. | open |
+| [B546](2546-b546-a-slow-flush-of-the-catalog.md) | One slow flush of the catalog makes a trim begin again. | fixed |
+| [B547](2547-b547-files-while-the-bucket-hangs.md) | Reads touched many files while the off-site bucket hung. | not a bug |
+| [B548](2548-b548-a-slow-member-went-on-leading-etcd.md) | A master with a slow disk went on leading. | fixed |
+| [B549](2549-b549-a-killed-process-was-slow-to-end.md) | A restart gave up on a killed process that was slow to end. | fixed |
+| [B550](2550-b550-a-page-of-the-catalog-outlasted-its-call.md) | A page of the catalog could outlast its call again and again. | partly fixed |
+| [B551](2551-b551-verdicts-on-tests-that-failed-by-chance.md) | Verdicts on the tests that failed by chance. | judged; K73 and K75 open |
+| [B552](2552-b552-random-tests-were-not-kept.md) | Random tests that held were not kept. | fixed |
+| [B553](2553-b553-merges-waited-for-a-hung-copy.md) | Merges that waited for a hung off-site copy took all workers. | fixed |
+| [B554](2554-b554-a-damaged-point-brought-back-tokens.md) | A damaged point brought back revoked tokens. | fixed |
+| [B555](2555-b555-backups-and-deleted-rows.md) | A backup's read and long stretches of deleted rows. | not a bug |
+| [B556](2556-b556-abandoned-orders-queued.md) | Abandoned orders queued for a tablet's lock. | fixed |
+| [B557](2557-b557-declared-lost-while-starting.md) | A storage node was declared lost while it handed in notes. | not shown to be a bug |
+| [B558](2558-b558-a-count-of-many-keys.md) | A count of many single keys timed out on slow storage. | fixed |
+| [B560](2560-b560-a-refused-outside-etcd.md) | No command said that an outside etcd was refused. | fixed |
+| [B561](2561-b561-deleted-bytes-in-shared-files.md) | `tern compact` left deleted bytes in shared files. | partly fixed |
+| [B562](2562-b562-a-due-cell-is-returned-as-the-quorum-returns.md) | A due cell is returned as etcd's quorum returns. | fixed |
+| [B563](2563-b563-two-changed-tests-were-wrong.md) | Two tests that were changed after they failed had been wrong. | not a bug |
+| [B564](2564-b564-a-stopping-bridge-skipped-the-check-of-case.md) | A bridge that was stopped at once skipped the check of case. | fixed |
+| [B565](2565-b565-a-byte-order-mark-in-a-secret.md) | A byte order mark was taken for part of a token or password. | fixed |
+| [B566](2566-b566-a-drop-after-lost-revisions.md) | A drop took nothing after the masters lost revisions. | fixed |
+| [B567](2567-b567-a-resumed-import-missed-a-slow-drop.md) | A resumed import missed a slow drop. | fixed |
+| [B568](2568-b568-a-member-that-is-slow-towards-its-peers.md) | Servers call a member of etcd that is slow towards its peers. | open |
+| [B569](2569-b569-a-thawed-server-logged-nothing.md) | A server that was frozen through an upgrade logged nothing (K42, K69). | partly fixed |
+| [B570](2570-b570-the-checks-of-expiry-were-loosened.md) | The checks of expiry were loosened (K78 to K80). | fixed |
+| [B571](2571-b571-a-drain-was-refused-as-a-server-joined.md) | A drain was refused just after another server had joined. | fixed |
+| [B572](2572-b572-moves-back-fill-the-record-of-the-time.md) | Moves back to new lows fill the record of the time. | open |
+| [B573](2573-b573-a-slow-disk-under-etcd-stalls-reads.md) | Reads of due cells wait while a master with a slow disk leads etcd. | open |
+| [B574](2574-b574-compact-merged-empty-tablets.md) | `tern compact` merged the tablets of an emptied table. | fixed |
+| [B575](2575-b575-another-tables-backup-keeps-deleted-bytes.md) | Another table's backup keeps deleted bytes. | open |
+| [B576](2576-b576-a-new-standby-skipped-new-messages.md) | A new MQTT standby skipped new messages. | fixed |
+| [B577](2577-b577-earlier-exports-were-refused.md) | Exports of 0.1.0 with Latin-1 or binary values were refused. | fixed |
+| [B579](2579-b579-compact-passed-over-a-changed-tablet.md) | `tern compact` passed over a tablet that had just changed. | fixed |
+| [B580](2580-b580-a-new-leader-forgets-a-compaction.md) | A new leader forgets what `tern compact` had left to erase. | open |
+| [B582](2582-b582-sound-offsets-are-refused.md) | An upgraded Kafka bridge refuses sound offsets. | open |
+| [B583](2583-b583-a-slow-upload-blocks-its-token.md) | One slow upload holds up a limited token's other large writes. | open |
+| [B584](2584-b584-a-kill-makes-letters-of-retained-readings.md) | A kill in a first subscription makes letters of retained readings. | open |
 
 ## From the project's own record
 
@@ -378,55 +465,55 @@ These were gathered by reading the documents, the journal and the tests of 0.1.0
 | K35 (rest of B146) | A table that `tern backup restore` makes from one instance's backup can be read, changed and deleted through every instance. | journal/790, docs/operating/backups.md | see B408 |
 | K36 | Stated as not defended: one `node.pem` gives away the cluster, and cannot be revoked; the chart gives all pods one; nothing at rest is encrypted; tokens never expire; calls are not audited; floods from many hosts; a bridge's `/metrics` is open to all. | docs/operating/security.md, docs/operating/kubernetes.md, docs/using/ingest.md | features, and not bugs |
 | K37 | Under full load a restarted storage node took 22 s to 10.6 minutes to be ready. A power cut of all stopped service for 7.5 minutes, and calls failed for 4.5 (P10, P46). The cause is unknown, and no stacks were taken. | journal/1037, runs.md §29 | see B276 |
-| K38 | In that run one storage node never rejoined, and one was declared lost while it was starting. `tern check` passed for every checker, and then found 57 problems, of which seven were looked at (P52). | journal/1037 | open |
+| K38 | In that run one storage node never rejoined, and one was declared lost while it was starting. `tern check` passed for every checker, and then found 57 problems, of which seven were looked at (P52). | journal/1037 | see B530 |
 | K39 | With 2,000 writers, three of four runs of 1,000 nodes collapsed with no fault: requests passed a minute, servers were fenced, and rows were not checked. One run passed after the changes, with a worst batch of 44 s where writes go direct again at 45. None has run since the fixes of B193 and B195. | journal/942, journal/943, journal/1021 | open |
 | K40 | 90 servers with 300,000 tablets on a crowded machine failed before any fault: etcd starved, and leases lapsed. It was not followed up. | journal/942, "Smaller runs" | open |
 | K41 | `tern recover-master` by the manual, after the masters were stopped in turn, gave no serving cluster: the folder lacked one revision. Neither way out was then tried. The check met the same, and was changed to allow it (P57). | journal/1038, runs.md §15 and §18 | see B302 |
-| K42 | A server that was frozen through a whole upgrade neither exited nor logged for 60 s after waking. The cause is unknown. | journal/1000 | open |
-| K43 (rest of B184) | While two nodes of a log cannot replay their journals, its recovery waits, though the third may have every record. A damaged record within the mark leaves a hole that only `tern check` finds. | journal/684, "Cost" | open |
-| K44 (rest of B187) | With a large catalog, flushes before a trim still timed out in two of three runs after the fix, though only for half a minute. Logs grow meanwhile. | journal/687 | open |
-| K45 (rest of B195) | A wide writer's first wait for an owner that is too slow for relays is half a minute. An owner whose delay varies around 500 ms still comes and goes, which cost 25 to 37 s. | journal/695, "Cost" | open |
-| K46 | Three kinds of power cut wait for an absent machine or a person, against the brief's 60 s. One was an expected failure of B82, and became a promise. So does one new folder beside a node that is down, in a cluster of three. | docs/developing/promises.md "Power cuts that wait", journal/710, journal/794 | open |
+| K42 | A server that was frozen through a whole upgrade neither exited nor logged for 60 s after waking. The cause is unknown. | journal/1000 | see B569 |
+| K43 (rest of B184) | While two nodes of a log cannot replay their journals, its recovery waits, though the third may have every record. A damaged record within the mark leaves a hole that only `tern check` finds. | journal/684, "Cost" | see B528 |
+| K44 (rest of B187) | With a large catalog, flushes before a trim still timed out in two of three runs after the fix, though only for half a minute. Logs grow meanwhile. | journal/687 | see B546 |
+| K45 (rest of B195) | A wide writer's first wait for an owner that is too slow for relays is half a minute. An owner whose delay varies around 500 ms still comes and goes, which cost 25 to 37 s. | journal/695, "Cost" | see B504 |
+| K46 | Three kinds of power cut wait for an absent machine or a person, against the brief's 60 s. One was an expected failure of B82, and became a promise. So does one new folder beside a node that is down, in a cluster of three. | docs/developing/promises.md "Power cuts that wait", journal/710, journal/794 | see B527 |
 | K47 | Partial cuts last until a person acts: a server that only clients miss; two servers that miss each other; most servers cut off from one another. | docs/design/guarantees.md | open |
-| K48 | If another program takes the last byte of all storage disks, writes in flight hang, and nothing can be dropped or recovered. | docs/operating/storage.md, "Full disks" | open |
-| K49 | One tablet that is not served, or one unreadable file, stops all off-site points. After a cold start the first point takes minutes. A collection holds all objects' names in the leader's memory, unmeasured at size. | journal/966, journal/983 | open |
-| K50 | A server that logs faster than it uploads stops all off-site points, and all collection. The copy became 216 s old in the only full run (P93). | journal/1025 | open |
+| K48 | If another program takes the last byte of all storage disks, writes in flight hang, and nothing can be dropped or recovered. | docs/operating/storage.md, "Full disks" | see B529 |
+| K49 | One tablet that is not served, or one unreadable file, stops all off-site points. After a cold start the first point takes minutes. A collection holds all objects' names in the leader's memory, unmeasured at size. | journal/966, journal/983 | see B513 |
+| K50 | A server that logs faster than it uploads stops all off-site points, and all collection. The copy became 216 s old in the only full run (P93). | journal/1025 | see B514 |
 | K51 | The record of the time only grows. Every read walks it, and every copy and vote carries it. Thousands of steps were never tried. | journal/793, journal/920, journal/985, journal/1000 | see B389 |
 | K52 (rest of B108) | A volume's listing must fit 320 MiB and 10 s, or it is never repaired. A large cluster with an unserved tablet cannot have all its files checked. | journal/608 | see B431 |
 | K53 (rest of B164) | The trial of a bucket does not find a limit on the size of a request. Such a bucket is adopted for good, and large files then cannot be flushed. | journal/664, "Cost" | see B423 |
 | K54 | A deleted label skips the upgrade's wait for old nodes. With a damaged one, that had let a lone master raise the version among old nodes, with no way back. | journal/795 | see B452 |
 | K55 | `tern remove-master` waits only 6 s for nodes to learn the new members, and does not ask them. A node that has not could be cut off when the old masters go. | journal/337 | see B424 |
-| K56 | A stock Bigtable client without keepalive hangs for 15 minutes after its gateway returns at a new address (P79). The check was given keepalive, and the manual's settings were never tried. | runs.md §23, journal/790, docs/using/bigtable.md | open |
-| K57 | A server that stopped for 2 s of every 2.7 kept tablets after 30 s, and was not fenced (P87). The cause is unknown. | runs.md §29 | open |
-| K58 | Nothing moves tablets off a machine that is merely slow, and wide writes end up to 21 s after their tablets are back. | journal/942, journal/943 | open |
-| K59 | Reads spent 5.0 s in `scan` while two storage nodes were starting, and the loss of one master cost 3.0 s (P40). | journal/1037 | open |
-| K60 | With the off-site bucket hung, a read touched up to 31 files, against 6 otherwise, and disk use did not level off. Nobody looked why. The brief names this failure, and P94 says that nothing waits for that bucket. | journal/1025, "The bucket that hangs" | open |
-| K61 (rest of B130) | At SIGTERM a write can still end as unknown, against P45. Without TLS a trial had 11 resets, which were not traced. | journal/630, docs/operating/tablets.md | open |
-| K62 | After a lag of expiry, compaction goes by a tablet's longest lag, and a tablet that is ahead takes each server-stamped row as a transaction, perhaps for months. Neither was measured. | journal/796, "What is left" | open |
-| K63 | Garbage in a bucket outlasts its bounds (P39) if the cluster reboots whole each week and has over 8,192 such files. | journal/791 | open |
+| K56 | A stock Bigtable client without keepalive hangs for 15 minutes after its gateway returns at a new address (P79). The check was given keepalive, and the manual's settings were never tried. | runs.md §23, journal/790, docs/using/bigtable.md | see B512 |
+| K57 | A server that stopped for 2 s of every 2.7 kept tablets after 30 s, and was not fenced (P87). The cause is unknown. | runs.md §29 | see B535 |
+| K58 | Nothing moves tablets off a machine that is merely slow, and wide writes end up to 21 s after their tablets are back. | journal/942, journal/943 | see B536 |
+| K59 | Reads spent 5.0 s in `scan` while two storage nodes were starting, and the loss of one master cost 3.0 s (P40). | journal/1037 | see B530 |
+| K60 | With the off-site bucket hung, a read touched up to 31 files, against 6 otherwise, and disk use did not level off. Nobody looked why. The brief names this failure, and P94 says that nothing waits for that bucket. | journal/1025, "The bucket that hangs" | see B547 |
+| K61 (rest of B130) | At SIGTERM a write can still end as unknown, against P45. Without TLS a trial had 11 resets, which were not traced. | journal/630, docs/operating/tablets.md | see B537 |
+| K62 | After a lag of expiry, compaction goes by a tablet's longest lag, and a tablet that is ahead takes each server-stamped row as a transaction, perhaps for months. Neither was measured. | journal/796, "What is left" | see B544 |
+| K63 | Garbage in a bucket outlasts its bounds (P39) if the cluster reboots whole each week and has over 8,192 such files. | journal/791 | see B515 |
 | K64 | Kubernetes restarts a server that exits with code 3, which must stay down because its masters may be a copy. The chart has never run on Kubernetes, the units never under systemd, and the arm64 program never at all. | journal/1008, docs/operating/kubernetes.md | see B406 |
 | K65 | The changelog still has its line on MQTT bridges twice, once without the warning, though 6f447577 and two entries say that it is mended. | CHANGELOG.md "From cluster version 4", journal/1038, journal/1040 | fixed |
 | K66 | The guarantees still quote the run on eleven machines as the latest: no recovery over 44 s. The later run had one of 450 s. | docs/design/guarantees.md "The promises", journal/1037 | fixed |
 | K67 | The dashboard misses the first error of each kind, since a labelled counter first appears at 1. | journal/995 | see B449 |
-| K68 | It failed once, and the message was lost. The cause is inferred: an idle server holds 3 to 5 MB more for a moment, and why is not recorded. The test now takes the median of five readings (305a41f5), with the same limits. | journal/978 | open |
-| K69 | Failed once on a crowded machine: the symptom is K42. | journal/1000 | open |
-| K70 | Its S3 server passed the client's 5 s under the race detector. Nothing was done. | journal/1033 | open |
-| K71 | After its fix it still took up to 41 s under the detector on crowded cores, and four runs were cut off at 25 s. | journal/978 | open |
-| K72 | Each failed once under the detector, unexplained: a killed master's port was still taken after 2 s, and an idle tablet measured 28 KB. | journal/760 | open |
-| K73 | It missed its 4 s again after it was given cores of its own. | journal/760 | open |
-| K74 | Google's Go suite has 2 s for a test, and failed three runs in four on a busy machine. | journal/646, journal/790 | open |
-| K75 | Tests with real processes time out on crowded cores or a slow disk: 32 in one run, 12 in another. They were never repeated in bulk, so their rates are unknown. | journal/760, 785, 794, 795, 978, 337, 285 | open |
-| K76 | Go's race detector crashed in 6 runs of 300. Every test that reaches `synctest` now has one thread under it, so none runs in parallel there. | journal/978 | open |
+| K68 | It failed once, and the message was lost. The cause is inferred: an idle server holds 3 to 5 MB more for a moment, and why is not recorded. The test now takes the median of five readings (305a41f5), with the same limits. | journal/978 | see B551 |
+| K69 | Failed once on a crowded machine: the symptom is K42. | journal/1000 | see B569 |
+| K70 | Its S3 server passed the client's 5 s under the race detector. Nothing was done. | journal/1033 | see B551 |
+| K71 | After its fix it still took up to 41 s under the detector on crowded cores, and four runs were cut off at 25 s. | journal/978 | see B551 |
+| K72 | Each failed once under the detector, unexplained: a killed master's port was still taken after 2 s, and an idle tablet measured 28 KB. | journal/760 | see B549 |
+| K73 | It missed its 4 s again after it was given cores of its own. | journal/760 | see B551 |
+| K74 | Google's Go suite has 2 s for a test, and failed three runs in four on a busy machine. | journal/646, journal/790 | see B551 |
+| K75 | Tests with real processes time out on crowded cores or a slow disk: 32 in one run, 12 in another. They were never repeated in bulk, so their rates are unknown. | journal/760, 785, 794, 795, 978, 337, 285 | see B551 |
+| K76 | Go's race detector crashed in 6 runs of 300. Every test that reaches `synctest` now has one thread under it, so none runs in parallel there. | journal/978 | see B551 |
 | K77 | An expected failure passes whatever its outcome: a panic, a hang, a failed set-up or a new loss of data. That covers 20 tests of 15 bugs. | internal/base/testkit/bugs.go | see B324 |
-| K78 | The oracle of expiry was loosened after failures at least four times: for a backup that is a second ahead, a move put off by a failover, cells written in or 2 s before one, and a client's cell under slow clocks. Early and returning cells are judged as before. | 04190d8a, 65b5dacc, b8e8cba4, 03f2f6a9; journal/910, 994, 1000 | open |
-| K79 | Nine tests that required expiry with no leader were given earlier timestamps, so that they pass beside the new lateness. | journal/994 | open |
-| K80 | The check's judges were loosened after broken runs: P35 for a lag, the founding and silences, which excuses B176; P10 for a late master; P57 for a refused folder. After a spell of wrong clocks, lateness is in effect unjudged for 70 s. | journal/895, journal/798, runs.md §18, §23, §25 | open |
-| K81 | The check has two MQTT bridges that both write every message, so one hides the other's loss (P85). It judges off-site points row by row, so a tablet of mixed moments would pass (P92). | journal/1029, journal/989 | open |
-| K82 | The benchmark's Bigtable driver retries `UNAVAILABLE` since a check failed on it. The test that asserted the opposite was replaced. | journal/995, journal/1008 | open |
-| K83 | Two tests of large clusters delay deliveries where they cut links, after 2 failures in 60. They no longer cover an owner that is cut off. | journal/943, journal/1021 | open |
-| K84 | Tests that give way: the three-node half skips itself if a write takes 250 ms, which leaves `Registry.Witness` untested; one accident repeats its set-up up to three times; the tablet's test against its reference accepts a short answer after a second. | internal/storage/wal/witness_test.go:44, journal/910, 760, 842 | open |
-| K85 | A limit on deliveries went from 480 to 1,007 after a failure, and then to 623. A test's case now needs a person, despite its name. | journal/910, journal/794, journal/798 | open |
-| K86 | The random tests that held were not kept: carried logs, deputies, quotas, three off-site sites in a row, and reads against the older program. Three of the check's faults never showed their bugs (B54, B50, B17). | journal/987, journal/983, runs.md §1 | open |
+| K78 | The oracle of expiry was loosened after failures at least four times: for a backup that is a second ahead, a move put off by a failover, cells written in or 2 s before one, and a client's cell under slow clocks. Early and returning cells are judged as before. | 04190d8a, 65b5dacc, b8e8cba4, 03f2f6a9; journal/910, 994, 1000 | see B570 |
+| K79 | Nine tests that required expiry with no leader were given earlier timestamps, so that they pass beside the new lateness. | journal/994 | see B570 |
+| K80 | The check's judges were loosened after broken runs: P35 for a lag, the founding and silences, which excuses B176; P10 for a late master; P57 for a refused folder. After a spell of wrong clocks, lateness is in effect unjudged for 70 s. | journal/895, journal/798, runs.md §18, §23, §25 | see B570 |
+| K81 | The check has two MQTT bridges that both write every message, so one hides the other's loss (P85). It judges off-site points row by row, so a tablet of mixed moments would pass (P92). | journal/1029, journal/989 | see B516 |
+| K82 | The benchmark's Bigtable driver retries `UNAVAILABLE` since a check failed on it. The test that asserted the opposite was replaced. | journal/995, journal/1008 | see B563 |
+| K83 | Two tests of large clusters delay deliveries where they cut links, after 2 failures in 60. They no longer cover an owner that is cut off. | journal/943, journal/1021 | see B504 |
+| K84 | Tests that give way: the three-node half skips itself if a write takes 250 ms, which leaves `Registry.Witness` untested; one accident repeats its set-up up to three times; the tablet's test against its reference accepts a short answer after a second. | internal/storage/wal/witness_test.go:44, journal/910, 760, 842 | see B526 |
+| K85 | A limit on deliveries went from 480 to 1,007 after a failure, and then to 623. A test's case now needs a person, despite its name. | journal/910, journal/794, journal/798 | see B563 |
+| K86 | The random tests that held were not kept: carried logs, deputies, quotas, three off-site sites in a row, and reads against the older program. Three of the check's faults never showed their bugs (B54, B50, B17). | journal/987, journal/983, runs.md §1 | see B552 |
 | K87 | Most clocks are ahead for a whole age limit, and cells with clients' timestamps expire early. | journal/700 | a stated limit |
 | K88 (rest of B170) | The masters' records and the storage nodes' copies are put back, and all reboot. Expired cells return. | journal/793, 798 | a stated limit |
 | K89 (was B25, B38, B139) | After every machine was off, cells expire late by the outage. | journal/700 | a stated limit |
@@ -436,4 +523,4 @@ These were gathered by reading the documents, the journal and the tests of 0.1.0
 | K93 | The off-site copy's age understates if clocks are set back while all masters are off. | docs/design/guarantees.md | see B407 |
 | K94 (rest of B197) | A flood of cancelled calls holds up its connection's writes, if headers pass 1 KiB or no call has succeeded yet. | journal/697 | see B435 |
 | K95 | `TestExpiryUnderRandomClocks` once saw a client's cell 7 s later than is allowed, when the masters restarted 1 s after a reboot of all with clocks 6.7 s behind. | seed 403065005304 | see B430 |
-| K96 | B203's fix changed `TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed`, which no longer requires the trim. A companion that does failed its one run, before B301's fix: the logs would not seal. | here | open |
+| K96 | B203's fix changed `TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed`, which no longer requires the trim. A companion that does failed its one run, before B301's fix: the logs would not seal. | here | see B531 |

@@ -123,3 +123,30 @@ padded probes (B278) and the further waits of a roll (B391, B392). The jobs and 
 | storage cores | 2.87 | 2.56 | 2.29 | 2.29 | 2.57 | 2.41 |
 
 While a zone dies, the nodes use 9% more CPU by the medians, and more in every run. With the zone down, the p99 of scans is higher in each pair, in ranges that overlap. Three runs resolve no other cost.
+
+## A third comparison
+
+Before is `9a1956d3`, and after is `ddd5ec2e`. Between them lie the single commit step (B497 to B499), the client's pauses (B503, B504), the longer history of writes (B517),
+a segment's final mark (B460), the bound on a scan's read-ahead (B436) and the roll call of expiry (B437). The jobs and the machine were as above, and all twelve reported `ok`.
+
+| | before: 1 | 3 | 5 | after: 2 | 4 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Three servers,** at 1,999,000 readings/s | | | | | | |
+| batch p99, ms | 29 | 43 | 304 | 85 | 22 | 25 |
+| scan p99, ms | 5.0 | 4.6 | 4.7 | 5.6 | 5.2 | 4.6 |
+| CPU s per million | 3.71 | 3.35 | 3.28 | 4.03 | 3.51 | 3.30 |
+| **Sixty, calm,** at 198,000 | | | | | | |
+| batch p99, ms | 78 | 47 | 41 | 42 | 47 | 40 |
+| scan p99, ms | 25.2 | 11.0 | 5.4 | 6.9 | 14.2 | 5.7 |
+| server cores | 7.04 | 4.85 | 4.87 | 4.92 | 4.88 | 4.83 |
+| **A zone dies** | | | | | | |
+| batch p99, s | 11.7 | 10.1 | 8.2 | 11.2 | 10.2 | 10.7 |
+| server cores | 13.7 | 11.0 | 12.5 | 12.6 | 10.9 | 11.0 |
+| **The zone is down** | | | | | | |
+| readings/s | 199,531 | 198,862 | 198,126 | 197,813 | 198,866 | 195,000 |
+| batch p99, ms | 68 | 95 | 83 | 75 | 68 | 87 |
+| scan p99, ms | 16.3 | 16.1 | 13.7 | 9.0 | 12.6 | 11.5 |
+| server cores | 7.74 | 8.29 | 7.73 | 7.26 | 6.63 | 7.66 |
+| storage cores | 2.35 | 2.84 | 2.66 | 2.45 | 2.20 | 2.56 |
+
+Three servers use 5% more CPU by the medians, and more in each pair, in ranges that overlap. Three runs resolve no other cost. The later fixes of B428, B562, B566 and B567 were not timed.

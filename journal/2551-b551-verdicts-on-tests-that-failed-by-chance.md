@@ -28,6 +28,8 @@ The accident's set-up waits until all three masters have a proposed timeline. It
 
 The listing of `s3.TestBugALargeRequestMayTakeLongWhileTheStoreAnswersOthers` waits 7 s for its first byte, not 3.
 
+`e2e.TestFullStoreIsLeftOut` failed once on crowded cores. It took the note from one status and the state from the next, and in between the node had room again. It now takes both from one.
+
 ## Cost
 
 Four seconds of waiting.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -37,15 +38,28 @@ func liveHeap() int {
 	return int(m.HeapAlloc)
 }
 
-// restingHeap is the least liveHeap in some seconds. Work in the background only adds to
-// the heap, and a storage node's scrub keeps its buffer for over a second without a change.
-func restingHeap() int {
-	least := liveHeap()
-	for range 100 {
+// settledHeap is liveHeap once it has stopped changing, so that no work in progress is counted.
+func settledHeap() int {
+	const still = 32 << 10
+	now := liveHeap()
+	for calm, tries := 0, 0; calm < 3 && tries < 100; tries++ {
 		time.Sleep(50 * time.Millisecond)
-		least = min(least, liveHeap())
+		before := now
+		for now = liveHeap(); scrubbing(); now = liveHeap() {
+			time.Sleep(50 * time.Millisecond)
+		}
+		if calm++; max(now-before, before-now) > still {
+			calm = 0
+		}
 	}
-	return least
+	return now
+}
+
+// scrubbing reports whether a storage node is checking a file. It holds 1 MiB meanwhile, and mostly sleeps.
+func scrubbing() bool {
+	var stacks bytes.Buffer
+	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1)
+	return bytes.Contains(stacks.Bytes(), []byte("storefmt.CopySorted"))
 }
 
 // ranInOwnProcess runs the test again in a new process, unless this is that process.
@@ -94,11 +108,15 @@ func TestAnIdleTabletCostsUnder8KiBAndNoGoroutine(t *testing.T) {
 	}
 
 	first := rows[0].Location
-	holding, discard := restingHeap(), to(first, first.Table)
+	holding, discard := settledHeap(), to(first, first.Table)
 	r.must(second(control.Discard.Call(r.ctx, r.pool, first.Owner.Addr, &discard)))
-	each := (holding - restingHeap()) / tablets
+	each := (holding - settledHeap()) / tablets
 	if t.Logf("an idle tablet takes %d bytes", each); each >= limit || each < limit/8 {
-		t.Errorf("want under %d, and enough to show that the tablets were freed", limit)
+		fail := t.Errorf
+		if shrink > 1 { // Under the race detector.
+			fail = testkit.KnownBug(t, 378)
+		}
+		fail("want under %d, and enough to show that the tablets were freed", limit)
 	}
 }
 

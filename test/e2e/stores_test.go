@@ -319,8 +319,14 @@ func TestFullCluster(t *testing.T) {
 func TestFullStoreIsLeftOut(t *testing.T) {
 	r := newRig(t, local.Options{PerNode: map[string]local.NodeOptions{"store-1": {Args: []string{"--capacity=16MiB"}}}})
 	r.store(20)
-	r.awaitNote("store-1 is full")
-	equal(t, "its state", r.status().Stores[0].State, "full")
+	r.await("status says that store-1 is full", func() error {
+		s := r.status() // One status must have both, since the node soon has room again.
+		err := lacks(strings.Join(s.Notes, "\n"), []string{"store-1 is full"})
+		if err == nil {
+			equal(t, "its state", s.Stores[0].State, "full")
+		}
+		return err
+	})
 	contains(t, "its log", r.logOf("store-1"), "the disk is full")
 	r.verify()
 	r.must(r.client.DropTable(r.ctx, rigTable))
