@@ -22,18 +22,18 @@ import (
 // slices, its memtables and its place in the log, and log records are routed by
 // key. So it makes no difference on which side of the commit a write falls.
 func (tg *Group) Split(ctx context.Context, at wire.Location, cuts [][]byte) (bool, error) {
-	if at.Table == ids.Catalog {
-		tx := tg.NewTxn(ids.Catalog)
-		defer tx.Close()
-		if err := holdCatalogRows(ctx, tx, cuts); err != nil {
-			return false, err
-		}
-	}
 	atRow := tg.areRows(ctx, at.Table, cuts)
 	batch, _ := tg.lockAll([]wire.Location{at})
 	defer unlock(batch)
 	if len(batch) == 0 {
 		return false, nil
+	}
+	if at.Table == ids.Catalog { // After the wait for the tablet, which may be long: commits need these rows.
+		tx := tg.NewTxn(ids.Catalog)
+		defer tx.Close()
+		if err := holdCatalogRows(ctx, tx, cuts); err != nil {
+			return false, err
+		}
 	}
 	parent := batch[0].Revise()
 	ranges, err := cutRange(at.Range, cuts, catalog.LongestKey(at.Table))
