@@ -987,6 +987,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2580](2580-b580-a-new-leader-forgets-a-compaction.md) B580: a new leader forgets what `tern compact` had left to erase
 - [2576](2576-b576-a-new-standby-skipped-new-messages.md) B576: a new MQTT standby skipped new messages
 - [2577](2577-b577-earlier-exports-were-refused.md) B577: exports of 0.1.0 with Latin-1 or binary values were refused
+- [2578](2578-b578-orders-to-alter-piled-up.md) B578: orders to alter a busy tablet piled up
+- [2581](2581-b581-a-queued-split-of-the-catalog.md) B581: a queued split of the catalog held up commits
 - [2582](2582-b582-sound-offsets-are-refused.md) B582: an upgraded Kafka bridge refuses sound offsets
 - [2583](2583-b583-a-slow-upload-blocks-its-token.md) B583: one slow upload holds up a limited token's other large writes
 - [2584](2584-b584-a-kill-makes-letters-of-retained-readings.md) B584: a kill in a first subscription makes letters of retained readings
