@@ -421,6 +421,10 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B582](2582-b582-sound-offsets-are-refused.md) | An upgraded Kafka bridge refuses sound offsets. | open |
 | [B583](2583-b583-a-slow-upload-blocks-its-token.md) | One slow upload holds up a limited token's other large writes. | open |
 | [B584](2584-b584-a-kill-makes-letters-of-retained-readings.md) | A kill in a first subscription makes letters of retained readings. | open |
+| [B578](2578-b578-orders-to-alter-piled-up.md) | Orders to alter a busy tablet piled up. | fixed |
+| [B581](2581-b581-a-queued-split-of-the-catalog.md) | A queued split of the catalog held up commits. | fixed |
+| [B585](2585-b585-a-server-hangs-after-etcd-is-put-right.md) | A server that started on an old outside etcd hangs after it is put right. | fixed |
+| [B586](2586-b586-a-restored-table-keeps-deleted-bytes.md) | A restored copy of another table keeps deleted bytes. | fixed |
 
 ## From the project's own record
 

@@ -992,3 +992,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2582](2582-b582-sound-offsets-are-refused.md) B582: an upgraded Kafka bridge refuses sound offsets
 - [2583](2583-b583-a-slow-upload-blocks-its-token.md) B583: one slow upload holds up a limited token's other large writes
 - [2584](2584-b584-a-kill-makes-letters-of-retained-readings.md) B584: a kill in a first subscription makes letters of retained readings
+- [2585](2585-b585-a-server-hangs-after-etcd-is-put-right.md) B585: a server that started on an old outside etcd hangs after it is put right
+- [2586](2586-b586-a-restored-table-keeps-deleted-bytes.md) B586: a restored copy of another table keeps deleted bytes
