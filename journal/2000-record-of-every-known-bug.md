@@ -425,6 +425,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B581](2581-b581-a-queued-split-of-the-catalog.md) | A queued split of the catalog held up commits. | fixed |
 | [B585](2585-b585-a-server-hangs-after-etcd-is-put-right.md) | A server that started on an old outside etcd hangs after it is put right. | fixed |
 | [B586](2586-b586-a-restored-table-keeps-deleted-bytes.md) | A restored copy of another table keeps deleted bytes. | fixed |
+| [B587](2587-b587-one-open-share-was-asked-after-seldom.md) | One open share was asked after less and less often. | fixed |
 
 ## From the project's own record
 

@@ -189,11 +189,11 @@ func (c *call) endShare(i int, outcome wire.ShareOutcome) {
 	}
 }
 
-// inquireThroughRelay asks a relay about some of the call's shares, less and less often.
+// inquireThroughRelay asks a relay about some of the call's shares. If several are open, as in a crowd, it does so less and less often.
 func (c *call) inquireThroughRelay(r *request, open []int) {
 	client := c.queue.client
 	for began := time.Now(); len(open) > 0; {
-		time.Sleep(rand.N(retryEvery + time.Since(began)))
+		time.Sleep(rand.N(retryEvery + min(time.Since(began), time.Duration(len(open)-1)*retryEvery)))
 		client.relays.renew()
 		var relay *locate.Server
 		lost, listed := wire.SharedWrite{Table: r.message.Table}, make([]bool, len(open))
