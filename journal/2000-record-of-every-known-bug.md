@@ -313,7 +313,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B471](2471-b471-claims-lock-each-other-out.md) | Two tokens kept each other from large rows for ever. | fixed |
 | [B472](2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | fixed |
 | [B473](2473-b473-a-limited-token-evicts-itself.md) | A token with a limit evicted its own HTTP writes. | fixed |
-| [B474](2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | fixed |
+| [B474](2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | partly fixed |
 | [B475](2475-b475-unmarked-additions.md) | An addition that an older Go client retries counts twice. | open |
 | [B476](2476-b476-idle-connections-cut-uploads.md) | Idle connections cut steady uploads. | fixed |
 | [B477](2477-b477-skipping-a-batch-skips-more.md) | To skip a large batch skipped earlier messages too. | fixed |
@@ -398,7 +398,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B556](2556-b556-abandoned-orders-queued.md) | Abandoned orders queued for a tablet's lock. | fixed |
 | [B557](2557-b557-declared-lost-while-starting.md) | A storage node was declared lost while it handed in notes. | not shown to be a bug |
 | [B558](2558-b558-a-count-of-many-keys.md) | A count of many single keys timed out on slow storage. | fixed |
-| [B560](2560-b560-a-refused-outside-etcd.md) | No command said that an outside etcd was refused. | fixed |
+| [B560](2560-b560-a-refused-outside-etcd.md) | No command said that an outside etcd was refused. | partly fixed |
 | [B561](2561-b561-deleted-bytes-in-shared-files.md) | `tern compact` left deleted bytes in shared files. | partly fixed |
 | [B562](2562-b562-a-due-cell-is-returned-as-the-quorum-returns.md) | A due cell is returned as etcd's quorum returns. | fixed |
 | [B563](2563-b563-two-changed-tests-were-wrong.md) | Two tests that were changed after they failed had been wrong. | not a bug |
@@ -423,8 +423,8 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B584](2584-b584-a-kill-makes-letters-of-retained-readings.md) | A kill in a first subscription makes letters of retained readings. | open |
 | [B578](2578-b578-orders-to-alter-piled-up.md) | Orders to alter a busy tablet piled up. | fixed |
 | [B581](2581-b581-a-queued-split-of-the-catalog.md) | A queued split of the catalog held up commits. | fixed |
-| [B585](2585-b585-a-server-hangs-after-etcd-is-put-right.md) | A server that started on an old outside etcd hangs after it is put right. | fixed |
-| [B586](2586-b586-a-restored-table-keeps-deleted-bytes.md) | A restored copy of another table keeps deleted bytes. | fixed |
+| [B585](2585-b585-a-server-hangs-after-etcd-is-put-right.md) | A server that started on an old outside etcd hangs after it is put right. | open |
+| [B586](2586-b586-a-restored-table-keeps-deleted-bytes.md) | A restored copy of another table keeps deleted bytes. | open |
 | [B587](2587-b587-one-open-share-was-asked-after-seldom.md) | One open share was asked after less and less often. | fixed |
 
 ## From the project's own record
