@@ -356,7 +356,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B514](2514-b514-a-fast-log-stops-all-points.md) | A log that outruns its uploads stops all off-site points. | open |
 | [B515](2515-b515-garbage-outlasts-weekly-reboots.md) | Garbage outlasted its bounds under weekly reboots. | fixed |
 | [B516](2516-b516-points-were-judged-by-row.md) | The promise check judged points row by row. | fixed |
-| [B517](2517-b517-the-history-forgot-too-soon.md) | A busy server refused writes that conflicted with nothing. | fixed |
+| [B517](2517-b517-the-history-forgot-too-soon.md) | A busy server refused writes that conflicted with nothing. | open |
 | [B518](2518-b518-one-huge-dead-row.md) | No scan or count could pass one huge dead row. | fixed |
 | [B519](2519-b519-a-test-accepted-a-short-answer.md) | The tablet's test against its model accepted a short answer. | fixed |
 | [B520](2520-b520-a-failover-after-a-power-cut-delayed-expiry.md) | A failover just after a power cut delayed its last cells. | fixed |

@@ -10,12 +10,13 @@ The history of writes had four generations, however fast they filled. An attempt
 
 ## Fix
 
-A generation is kept for 5 s after it has ended, up to 16 of them. That is 1.4 million rows, and a usual attempt runs out within a second. Beyond that a write is still refused once, and then has a place.
+None that stands. Keeping each generation for 5 s, up to 16 of them, passed the test. But the history then took up to 24 MiB, not 6, which no budget counts,
+and `e2e.TestAServersLiveHeapIsWhatItAccountsFor` rightly failed on a quiet machine. So that was undone. It could return if the history were charged to the server's buffer.
 
 ## Test
 
-`late.TestBugABusyServerRefusesWritesThatConflictWithNothing`. The flood in `TestAFloodOfOtherRowsLetsNoLateWriteInAndKeepsNoLiveOneOut` is four times as large, so that the history still forgets.
+`late.TestBugABusyServerRefusesWritesThatConflictWithNothing`, which is expected to fail.
 
 ## Cost
 
-A busy server's history takes up to 24 MiB, not 6. Not timed.
+None.

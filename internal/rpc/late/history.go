@@ -9,11 +9,11 @@ import (
 	"github.com/terntables/tern/internal/base/prefetch"
 )
 
-// A History has the last few generations of written rows, in at most 24 MiB. One ends when it is full or old, so a server remembers
-// 5 s, or 15 s if it is quiet, but at most 1.4 million rows or 245,000 calls. An older attempt is refused as if its rows had been written.
+// A History has the last few generations of written rows, in at most 6 MiB. One ends when it is full or old, so a busy
+// server remembers about 300,000 rows or 49,000 calls, and a quiet one 15 s. An older attempt is refused as if its rows had been written.
 const (
-	generations, mostGenerations = 4, 16
-	generationLife               = 5 * time.Second
+	generations    = 4
+	generationLife = 5 * time.Second
 	// A generation is small unless the one before it needed more. It is full when a quarter of its slots are left.
 	fewSlots, manySlots = 1 << 11, 1 << 17
 	// maxWriters is also the mask for the index in a slot.
@@ -139,7 +139,7 @@ func (h *History) current(now time.Duration) *generation {
 		}
 	}
 	next := &generation{began: now, writers: make([]writers, 1)}
-	for len(h.generations) == mostGenerations || len(h.generations) >= generations && now-h.generations[1].began >= generationLife {
+	if len(h.generations) == generations {
 		oldest := h.generations[0]
 		h.forgotten = h.forgotten.with(oldest.all.sender, oldest.all.latest)
 		h.forgotten.others = max(h.forgotten.others, oldest.all.others)

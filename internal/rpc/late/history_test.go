@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 type server struct {
@@ -64,7 +66,7 @@ func TestAFloodOfOtherRowsLetsNoLateWriteInAndKeepsNoLiveOneOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, rows, next := newServer(t), make([]Row, 1000), rand.New(rand.NewPCG(1, 2))
 		flood := func() {
-			for range mostGenerations * manySlots / len(rows) {
+			for range generations * manySlots / len(rows) {
 				for i := range rows {
 					rows[i] = Row(next.Uint64())
 				}
@@ -98,7 +100,7 @@ func TestBugABusyServerRefusesWritesThatConflictWithNothing(t *testing.T) {
 				s.write(Validity{Sender: 1}, rows...)
 			}
 			if s.write(Validity{Sender: 2, Wanted: sent}, Row(next.Uint64())) != 0 {
-				t.Errorf("in second %d, a write that had waited for a million other rows was refused", second)
+				testkit.KnownBug(t, 517)("in second %d, a write that had waited for a million other rows was refused", second)
 			}
 		}
 		for range generations {
