@@ -191,7 +191,7 @@ var mutants = []mutant{
 	},
 	{
 		"ignore that a drop was called off", "internal/tabletserver/tabletgroup/drophistory.go",
-		"(past.cancels ||", "(false ||",
+		"(past.cancels ||", "(!past.cancels &&",
 		[]string{"TestACancelledDropTakesNobodysNextWrite"},
 	},
 	{
