@@ -2,7 +2,8 @@
 
 B199 to B316 were shown on the program of 0.1.0 (57eaad95), as separate processes. Later numbers come from further independent tests, of that program and of the fixes.
 A fixed bug's entry says what is left of its kind. The [README](../README.md#known-issues) has a line for each open bug, and [1041](1041-record-of-the-known-issues-of-0.1.0.md) has the details of those below B199.
-Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts of B92, B105 and B172. The others are open.
+Of those, B83, B87, B176, B193, B197 and B198 are fixed, and so are parts of B92, B105, B172 and B194. What is left of B92 is B545, and of B194 a part of B513. The others are open.
+Some bugs from B336 on came with a fix, and were in no release. A few numbers name a test's fault or a review.
 
 ## Lost data: disks, masters and the off-site copy
 
@@ -22,7 +23,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B210](2210-b210-drop-under-way-emptied-a-protected-table.md) | A drop takes rows that were written after the table was protected (K13). | fixed |
 | [B211](2211-b211-settings-undid-each-other.md) | Two `tern settings` at once undo each other. | fixed |
 | [B212](2212-b212-settings-had-no-stamp.md) | An acknowledged setting vanishes in a recovery (K9). | fixed |
-| [B213](2213-b213-wrong-folders-were-confirmed.md) | With `--replaceable-disks`, a rollout to wrong folders and back loses rows (K11). | fixed |
+| [B213](2213-b213-wrong-folders-were-confirmed.md) | With `--replaceable-disks`, a rollout to wrong folders and back loses rows (K11). | fixed, but for B466 |
 | [B214](2214-b214-former-savers-copy.md) | `recover-master` takes a stale copy of the records if the newer ones start late, and a table is gone. | fixed |
 | [B215](2215-b215-unread-notes-lost-a-write.md) | A witness that cannot read its notes reports none, and a seal drops a write. | fixed |
 | [B216](2216-b216-check-counted-an-unfinished-copy.md) | `tern check` counts an unfinished copy as whole. | fixed |
@@ -39,7 +40,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B222](2222-b222-a-further-filter.md) | Adding a filter strands the queued messages. | fixed |
 | [B223](2223-b223-retained-messages.md) | Retained messages replace later ones. | fixed |
 | [B224](2224-b224-two-bridges-one-session.md) | Two bridges with the same flags fight for the session, and lose later values. | fixed |
-| [B225](2225-b225-a-standby-that-is-behind.md) | A standby undoes deletes and corrections for good (K18). | fixed |
+| [B225](2225-b225-a-standby-that-is-behind.md) | A standby undoes deletes and corrections for good (K18). | fixed, but for B426, B427 and B492 |
 | [B226](2226-b226-a-replays-order.md) | A replay lets an older value win. | fixed |
 | [B227](2227-b227-protected-beside-set.md) | `alter --protected --set` deletes history past the protection. | fixed |
 | [B228](2228-b228-age-limit-wiped-a-table.md) | An age limit wipes fresh sums, and `age=6m` a table. The warning comes afterwards. | fixed |
@@ -54,7 +55,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B232](2232-b232-parquet-wide-deltas.md) | 99 of 100 integers from a DuckDB file are stored wrongly. | fixed |
 | [B233](2233-b233-python-repeated-a-large-row.md) | With a row of over 4 MiB, Google's Python client gets a row twice, or fails. | fixed |
 | [B234](2234-b234-refused-but-written.md) | HTTP says "not written" of a row that is. | fixed |
-| [B235](2235-b235-a-write-appeared-after-its-call.md) | A cancelled write appears after its call has returned. | fixed |
+| [B235](2235-b235-a-write-appeared-after-its-call.md) | A cancelled write appears after its call has returned. | fixed; B353 is its cost |
 | [B236](2236-b236-refused-forget-store-acted.md) | A refused `forget-store` acts all the same, and can let old rows be read. | fixed |
 | [B237](2237-b237-unserved-tablets-counted-as-served.md) | Unserved tablets count as served, so the critical alert cannot fire. | fixed |
 | [B238](2238-b238-a-dead-master-counted.md) | A dead master counts towards the quorum in `safe-to-stop` and `remove-master`. | fixed |
@@ -64,7 +65,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B242](2242-b242-separator-in-device.md) | The device `bus#7` is mixed into `bus`. | fixed |
 | [B243](2243-b243-last-day-bounds.md) | The manual's bounds put imported readings in the wrong day. | fixed |
 | [B244](2244-b244-thousands-point.md) | A European `1.234` is stored as a fraction. | fixed |
-| [B245](2245-b245-totals-and-headers-as-rows.md) | Totals and second headers become rows (K26). | open, given up |
+| [B245](2245-b245-totals-and-headers-as-rows.md) | Totals and second headers become rows (K26). | partly fixed; the rest is given up |
 | [B246](2246-b246-parquet-values.md) | FLOAT16, 24:00 and very late times are stored as something else. | fixed |
 | [B247](2247-b247-column-case.md) | One field goes to different columns from different formats. | fixed |
 | [B248](2248-b248-text-came-back-as-hex.md) | One special space turns a text's letters into hex. | fixed |
@@ -84,7 +85,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B257](2257-b257-a-negative-look-up.md) | A reader's one request kills the catalog's server. | fixed |
 | [B258](2258-b258-a-list-skipped-the-checks.md) | A writer's one request kills a server. | fixed |
 | [B259](2259-b259-silent-connections-ended-a-master.md) | Silent connections end a master that may open 4,096 files. | fixed |
-| [B260](2260-b260-revoked-token-went-on-reading.md) | A revoked token goes on reading (K31). | fixed |
+| [B260](2260-b260-revoked-token-went-on-reading.md) | A revoked token goes on reading (K31). | fixed, but for B453 |
 | [B261](2261-b261-empty-token-file.md) | An empty `--token-file` silently acts as the admin. | fixed |
 | [B262](2262-b262-cancellations-filled.md) | One request stops a server from taking anybody's cancellations. | fixed |
 | [B263](2263-b263-requests-swelled-before-rights.md) | Requests swell to gigabytes before rights are judged. | fixed |
@@ -94,7 +95,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B267](2267-b267-a-backlogs-memory.md) | A backlog takes a bridge past its memory. | fixed |
 | [B268](2268-b268-long-instance-names.md) | Long instance names fill the room for all tables' definitions. | fixed |
 | [B269](2269-b269-export-formulas.md) | A CSV export's text runs as formulas. | fixed |
-| [B270](2270-b270-dead-letters-never-expired.md) | Dead letters keep expired readings for good. | fixed |
+| [B270](2270-b270-dead-letters-never-expired.md) | Dead letters keep expired readings for good. | fixed, but for B510 |
 | [B271](2271-b271-limited-token-blocked-http.md) | A limited token makes others' HTTP reads fail. | fixed |
 | [B272](2272-b272-refunds-lifted-the-limit.md) | Refunds let a token store hundreds of times its limit. | fixed |
 | [B273](2273-b273-predicates-read-for-free.md) | What a predicate reads is not charged. | fixed |
@@ -108,7 +109,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B276](2276-b276-a-storage-node-started-slowly.md) | A storage node takes minutes to start (very likely K37). | fixed |
 | [B277](2277-b277-a-server-that-missed-the-bucket.md) | A server that cannot reach the bucket keeps its tablets. | fixed |
 | [B278](2278-b278-probes-were-too-small.md) | So does one that loses large packets. | fixed |
-| [B279](2279-b279-a-store-refused-a-new-address.md) | A storage node at a new address exits. | partly fixed |
+| [B279](2279-b279-a-store-refused-a-new-address.md) | A storage node at a new address exits. | fixed, but for B591 |
 | [B280](2280-b280-a-standby-master-stopped-the-cluster.md) | Restarting a master that does not lead stops all service. | fixed |
 | [B281](2281-b281-waiting-masters-refused-forget-disk.md) | Masters that wait over new disks refuse the command that confirms them. | fixed |
 | [B282](2282-b282-http-writes-failed-through-proxies.md) | HTTP writes fail through a balancer, as the chart has, and through some proxies. | fixed |
@@ -164,12 +165,12 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B322](2322-b322-imports-overwrote-each-other.md) | Imports that ran side by side overwrote each other. | fixed |
 | [B323](2323-b323-a-scan-from-node-ended-early.md) | A scan by Google's Node client ended early with no error. | fixed |
 | [B324](2324-b324-an-expected-failure-excused-anything.md) | An expected failure excused any failure. | fixed |
-| [B325](2325-b325-a-killed-brokers-old-queue.md) | A killed broker's old queue undid corrections. | fixed |
+| [B325](2325-b325-a-killed-brokers-old-queue.md) | A killed broker's old queue undid corrections. | fixed, but for B426 and B427 |
 | [B326](2326-b326-two-mappings-one-group.md) | Two Kafka bridges with different mappings each wrote half. | fixed |
 | [B327](2327-b327-a-bridge-outlived-its-table.md) | A bridge wrote to a later table of its table's name. | fixed |
 | [B328](2328-b328-gateways-went-by-their-own-clocks.md) | A gateway went by its machine's clock. | fixed |
-| [B329](2329-b329-broken-csv-ended-in-a-false-value.md) | An answer in CSV that broke off ended in a false value. | fixed |
-| [B330](2330-b330-a-log-of-two-copies-had-no-witness.md) | A log of two copies had no witness. | fixed, but for B460 |
+| [B329](2329-b329-broken-csv-ended-in-a-false-value.md) | An answer in CSV that broke off ended in a false value. | fixed, but for B352 |
+| [B330](2330-b330-a-log-of-two-copies-had-no-witness.md) | A log of two copies had no witness. | fixed, with B460 |
 | [B331](2331-b331-a-roll-gave-up-on-its-witnesses.md) | A roll gave up on witnesses that were running. | fixed |
 | [B332](2332-b332-a-founding-denied-its-tables.md) | A founding from an off-site copy denied its tables. | fixed |
 | [B333](2333-b333-restored-etcd-overwrote-the-copies.md) | A restored outside etcd overwrote the saved records. | fixed |
@@ -191,7 +192,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B349](2349-b349-version-limit-past-the-sample.md) | A limit on versions wiped history beyond its sample. | fixed |
 | [B350](2350-b350-put-took-a-date-for-1970.md) | `--timestamp 20270108` meant a time in 1970. | fixed |
 | [B351](2351-b351-import-needed-a-master.md) | An import failed while no master led. | fixed |
-| [B352](2352-b352-csv-is-cut-within-a-value.md) | An answer in CSV can be cut within a value. | open |
+| [B352](2352-b352-csv-is-cut-within-a-value.md) | An answer in CSV can be cut within a value. | partly fixed |
 | [B353](2353-b353-a-stuck-write-holds-up-its-row.md) | A write that cannot be synced holds up reads of its row. | partly fixed |
 | [B354](2354-b354-a-drop-landed-after-its-call.md) | A drop of rows landed after its call had returned. | fixed |
 | [B355](2355-b355-a-slow-leader-stops-expiry.md) | A leader with a slow link stops expiry. | fixed |
@@ -228,7 +229,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B386](2386-b386-rows-that-a-fenced-server-did-not-know.md) | A server that had been cut off found other rows in the catalog (K25). | not a bug |
 | [B387](2387-b387-trust-in-ntp-deleted-live-cells.md) | With trust in NTP, a wrong source of time deleted live cells. | fixed |
 | [B388](2388-b388-an-old-backup-with-no-room.md) | An old backup expired early if the records were full. | fixed |
-| [B389](2389-b389-pauses-filled-the-record-of-the-time.md) | Pauses filled the record of the time. | fixed, but for B428 |
+| [B389](2389-b389-pauses-filled-the-record-of-the-time.md) | Pauses filled the record of the time. | fixed, but for B572 |
 | [B390](2390-b390-a-stale-word-with-no-leader.md) | A stale word was believed though no master led. | fixed |
 | [B391](2391-b391-two-nodes-knew-of-a-segment.md) | Only two storage nodes knew of some segments. | fixed, but for B464 |
 | [B392](2392-b392-a-missed-witness-ended-logs.md) | A witness that the servers missed ended their logs. | fixed |
@@ -249,12 +250,12 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B407](2407-b407-the-copys-age-missed-an-outage.md) | The off-site copy's age missed an outage. | fixed |
 | [B408](2408-b408-a-restored-table-left-its-instance.md) | A restored table was open to every instance. | fixed |
 | [B409](2409-b409-failed-transactions-filled-etcds-log.md) | Failed transactions took etcd's log past its bound. | fixed |
-| [B410](2410-b410-pages-for-a-revoked-token.md) | A node that missed etcd showed its pages to a revoked token. | fixed |
+| [B410](2410-b410-pages-for-a-revoked-token.md) | A node that missed etcd showed its pages to a revoked token. | fixed, but for B453 |
 | [B411](2411-b411-a-standby-wrote-drafts.md) | A standby wrote drafts whose corrections were late or lost. | fixed |
 | [B412](2412-b412-a-namesakes-filters.md) | A namesake's filters hid retained messages. | fixed |
 | [B413](2413-b413-a-namesake-ended-a-bridge.md) | A namesake at another broker ended a bridge whose broker was down. | fixed |
 | [B414](2414-b414-two-tables-one-session.md) | Bridges of two tables shared one session for ever. | fixed |
-| [B415](2415-b415-the-age-of-letters.md) | Dead letters expired too soon, or never. | partly fixed |
+| [B415](2415-b415-the-age-of-letters.md) | Dead letters expired too soon, or never. | fixed, but for B510 |
 | [B416](2416-b416-wholly-other-filters.md) | Wholly other filters stranded the queued messages. | fixed |
 | [B417](2417-b417-retained-messages-in-doubt.md) | Retained messages were dropped in silence, or put back. | fixed |
 | [B418](2418-b418-letters-and-clocks.md) | Letters were ordered by their bridges' clocks. | fixed |
@@ -264,10 +265,10 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B422](2422-b422-a-master-could-not-rejoin-from-a-mount-point.md) | A master whose `etcd` folder was a mount point could not rejoin. | fixed |
 | [B423](2423-b423-a-bucket-that-limits-requests.md) | A bucket that limits the size of requests was adopted. | fixed |
 | [B424](2424-b424-a-master-was-removed-unasked.md) | `remove-master` did not ask whether nodes knew another master. | fixed |
-| [B425](2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | fixed |
+| [B425](2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | fixed; B582 is its cost |
 | [B426](2426-b426-an-equal-message-is-passed-over.md) | A new MQTT message that equals a written one is passed over. | open, given up |
 | [B427](2427-b427-a-queue-older-than-the-trail.md) | A queue that is older than the trail undoes corrections. | open |
-| [B428](2428-b428-moves-fill-the-record-of-the-time.md) | Moves fill the record of the time. | partly fixed |
+| [B428](2428-b428-moves-fill-the-record-of-the-time.md) | Moves fill the record of the time. | fixed, but for B572 |
 | [B429](2429-b429-one-token-held-all-http-room.md) | One token could hold all the room for large HTTP bodies. | fixed |
 | [B430](2430-b430-the-oracle-missed-a-failover.md) | The oracle of expiry missed a failover that a timestamp fell in. | fixed |
 | [B431](2431-b431-a-volume-was-listed-in-one-call.md) | A large volume had to be listed in one call. | fixed |
@@ -281,7 +282,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B439](2439-b439-an-earlier-recovery-voided-the-copies.md) | After a recovery that lost nothing, an uncommitted change voided the saved records. | fixed |
 | [B440](2440-b440-a-removed-masters-folder-panicked.md) | `recover-master` panicked on the folder of a removed master. | fixed |
 | [B441](2441-b441-a-wider-filter-and-a-restart.md) | A wider filter and a restart put retained readings back. | fixed |
-| [B442](2442-b442-a-huge-cell-stopped-all-merges.md) | One merge of a huge cell stopped other tables' writes. | fixed, but for B458 |
+| [B442](2442-b442-a-huge-cell-stopped-all-merges.md) | One merge of a huge cell stopped other tables' writes. | fixed, with B458 |
 | [B443](2443-b443-recent-slices-side-by-side.md) | Joining tablets stopped their writes. | fixed |
 | [B444](2444-b444-two-removals-of-masters.md) | Two removals of masters at once ended the quorum. | fixed |
 | [B445](2445-b445-sync-gave-up-while-it-read.md) | `sync` gave up while it read. | fixed |
@@ -299,7 +300,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B457](2457-b457-a-late-node-after-a-recovery.md) | A storage node that missed a recovery's vote stayed out. | fixed |
 | [B458](2458-b458-merges-of-large-cells-take-turns.md) | A long merge with one huge cell stops other merges of large cells. | fixed |
 | [B459](2459-b459-one-late-answer-refused-a-removal.md) | One late answer refused the removal of a master. | fixed |
-| [B460](2460-b460-an-unrolled-log-ignores-an-unmounted-disk.md) | A log that could not roll ignores an unmounted disk. | fixed |
+| [B460](2460-b460-an-unrolled-log-ignores-an-unmounted-disk.md) | A log that could not roll ignores an unmounted disk. | fixed; B527 has its cost |
 | [B461](2461-b461-an-upgrade-to-wrong-folders.md) | An upgrade to wrong folders was confirmed. | fixed |
 | [B462](2462-b462-a-hung-witness-stalled-rolls.md) | A witness whose disk hung stalled rolls. | fixed |
 | [B463](2463-b463-a-large-write-took-the-room-for-drops.md) | A large write took the room for a rewrite. | fixed |
@@ -308,23 +309,23 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B466](2466-b466-a-wrong-disk-replaces-one-out-of-sight.md) | A wrong disk replaces one that is out of sight. | open, given up |
 | [B467](2467-b467-ending-the-lag-hid-a-pause.md) | Ending the lag hid a later pause. | fixed |
 | [B468](2468-b468-a-slow-server-stopped-expiry.md) | A server with a slow link stopped expiry. | fixed |
-| [B469](2469-b469-a-slow-leader-stalled-reads.md) | A slow leader stalled reads of expiring cells. | fixed, but for B485 |
+| [B469](2469-b469-a-slow-leader-stalled-reads.md) | A slow leader stalled reads of expiring cells. | fixed, but for B568 |
 | [B470](2470-b470-a-slow-leader-recovered-late.md) | A slow leader recovered late. | fixed |
 | [B471](2471-b471-claims-lock-each-other-out.md) | Two tokens kept each other from large rows for ever. | fixed |
-| [B472](2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | fixed |
+| [B472](2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | fixed; B583 is its cost |
 | [B473](2473-b473-a-limited-token-evicts-itself.md) | A token with a limit evicted its own HTTP writes. | fixed |
-| [B474](2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | partly fixed |
+| [B474](2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | fixed; B511 is its cost |
 | [B475](2475-b475-unmarked-additions.md) | An addition that an older Go client retries counts twice. | open |
 | [B476](2476-b476-idle-connections-cut-uploads.md) | Idle connections cut steady uploads. | fixed |
 | [B477](2477-b477-skipping-a-batch-skips-more.md) | To skip a large batch skipped earlier messages too. | fixed |
-| [B478](2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | fixed |
+| [B478](2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | fixed; B584 is its cost |
 | [B479](2479-b479-namesakes-at-one-address.md) | Namesakes at one address dropped retained messages. | fixed |
 | [B480](2480-b480-a-standby-misses-its-notes.md) | A standby missed its notes. | fixed |
 | [B481](2481-b481-flapping-link-ends-bridge.md) | A link that kept failing ended a bridge. | fixed |
 | [B482](2482-b482-letter-outlasts-its-correction.md) | A draft's letter outlasted its correction. | fixed |
 | [B483](2483-b483-letters-miss-a-limit.md) | Letters missed an age limit that had been shorter. | fixed |
 | [B484](2484-b484-outage-ends-the-check-of-case.md) | An outage ended a bridge's check of case. | fixed |
-| [B485](2485-b485-reads-wait-while-a-slow-master-leads.md) | Reads of expiring cells wait while a slow master leads. | partly fixed |
+| [B485](2485-b485-reads-wait-while-a-slow-master-leads.md) | Reads of expiring cells wait while a slow master leads. | fixed, but for B568 |
 | [B486](2486-b486-noted-twice.md) | A message that was noted twice left a letter. | fixed |
 | [B487](2487-b487-cut-off-standby.md) | A standby that was cut off for 7 days wrote its queue. | fixed |
 | [B488](2488-b488-exports-escaped-letters.md) | Exports escaped letters and digits. | fixed |
@@ -343,7 +344,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B501](2501-b501-the-client-gave-up-at-the-limit-of-a-recovery.md) | The client gave up at the very limit of a recovery. | fixed |
 | [B502](2502-b502-alerts-ignored-relayed-writes.md) | Two alerts ignored relayed writes and reductions. | fixed |
 | [B503](2503-b503-short-deadlines-turned-writers-to-the-owners.md) | Short deadlines turned a large cluster's writers to the owners. | fixed |
-| [B504](2504-b504-one-slow-owner-paused-a-wide-write.md) | One slow owner held a wide write for half a minute. | fixed |
+| [B504](2504-b504-one-slow-owner-paused-a-wide-write.md) | One slow owner held a wide write for half a minute. | fixed, but for B541 |
 | [B505](2505-b505-two-tests-of-rolls-failed-by-chance.md) | Two tests of rolls failed by chance. | fixed |
 | [B506](2506-b506-a-failover-strands-an-mqtt-queue.md) | A failover stranded an MQTT queue. | fixed |
 | [B507](2507-b507-a-repeat-rewrites-its-letter.md) | A retained message that came again rewrote its letter. | fixed |
@@ -352,7 +353,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B510](2510-b510-unread-letters-outlive-the-limit.md) | Letters that a bridge may not read outlive the age limit. | open |
 | [B511](2511-b511-curl-through-an-http2-proxy.md) | Curl cannot write through an HTTP/2 proxy. | open |
 | [B512](2512-b512-a-stock-client-without-keepalive.md) | A stock client without keepalive hangs when its gateway moves. | open |
-| [B513](2513-b513-one-tablet-stops-all-points.md) | One tablet stops all off-site points. | open |
+| [B513](2513-b513-one-tablet-stops-all-points.md) | One tablet stops all off-site points. | partly fixed |
 | [B514](2514-b514-a-fast-log-stops-all-points.md) | A log that outruns its uploads stops all off-site points. | open |
 | [B515](2515-b515-garbage-outlasts-weekly-reboots.md) | Garbage outlasted its bounds under weekly reboots. | fixed |
 | [B516](2516-b516-points-were-judged-by-row.md) | The promise check judged points row by row. | fixed |
@@ -363,7 +364,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B521](2521-b521-a-default-domain-ignored-a-given-one.md) | A default domain ignored a given one. | fixed |
 | [B522](2522-b522-a-storage-node-called-any-address.md) | A storage node called any address. | fixed |
 | [B523](2523-b523-drains-and-cancels-multiplied-volumes.md) | Drains and cancels multiplied volumes. | fixed |
-| [B524](2524-b524-a-seal-overran-a-capacity-without-need.md) | A seal overran a capacity without need. | partly fixed |
+| [B524](2524-b524-a-seal-overran-a-capacity-without-need.md) | A seal overran a capacity without need. | fixed; a seal that has no other node still passes it, by choice |
 | [B525](2525-b525-a-recovery-waited-for-the-room-of-a-merge.md) | A recovery waited for the room of a merge. | fixed by B458 |
 | [B526](2526-b526-two-tests-of-logs-gave-way.md) | Two tests of logs gave way. | fixed |
 | [B527](2527-b527-some-power-cuts-wait-for-a-person.md) | Some power cuts wait for a person. | open |
@@ -374,7 +375,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B532](2532-b532-a-resume-forgot-bad-lines.md) | A resumed import forgot the lines that it had left out. | fixed |
 | [B533](2533-b533-totals-before-an-underscore.md) | Totals passed if an underscore followed them in the key. | fixed |
 | [B534](2534-b534-a-header-that-swaps-cases.md) | A second header that swapped V and v passed for a repeat. | fixed |
-| [B535](2535-b535-old-stalls-shielded-another-server.md) | A server whose stalls were over kept another from being fenced. | partly fixed |
+| [B535](2535-b535-old-stalls-shielded-another-server.md) | A server whose stalls were over kept another from being fenced. | fixed; not proven to be the cause of K57 |
 | [B536](2536-b536-a-slow-server-keeps-its-tablets.md) | A server that is merely slow keeps its tablets. | open |
 | [B537](2537-b537-an-unaccepted-connection-at-a-stop.md) | A write on a connection that a stopping server never accepted is unknown. | open |
 | [B538](2538-b538-a-distant-server-was-called-not-served.md) | The status called a distant server's tablets not served. | fixed |
@@ -387,9 +388,9 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B545](2545-b545-a-deleted-key-in-an-unmarked-cut.md) | A deleted key stays in a cut that has no mark. | open |
 | [B546](2546-b546-a-slow-flush-of-the-catalog.md) | One slow flush of the catalog makes a trim begin again. | fixed |
 | [B547](2547-b547-files-while-the-bucket-hangs.md) | Reads touched many files while the off-site bucket hung. | not a bug |
-| [B548](2548-b548-a-slow-member-went-on-leading-etcd.md) | A master with a slow disk went on leading. | fixed |
+| [B548](2548-b548-a-slow-member-went-on-leading-etcd.md) | A master with a slow disk went on leading. | fixed, but for B573 |
 | [B549](2549-b549-a-killed-process-was-slow-to-end.md) | A restart gave up on a killed process that was slow to end. | fixed |
-| [B550](2550-b550-a-page-of-the-catalog-outlasted-its-call.md) | A page of the catalog could outlast its call again and again. | partly fixed |
+| [B550](2550-b550-a-page-of-the-catalog-outlasted-its-call.md) | A page of the catalog could outlast its call again and again. | fixed; its test needs cores of its own |
 | [B551](2551-b551-verdicts-on-tests-that-failed-by-chance.md) | Verdicts on the tests that failed by chance. | judged; K73 and K75 open |
 | [B552](2552-b552-random-tests-were-not-kept.md) | Random tests that held were not kept. | fixed |
 | [B553](2553-b553-merges-waited-for-a-hung-copy.md) | Merges that waited for a hung off-site copy took all workers. | fixed |
@@ -398,8 +399,8 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B556](2556-b556-abandoned-orders-queued.md) | Abandoned orders queued for a tablet's lock. | fixed |
 | [B557](2557-b557-declared-lost-while-starting.md) | A storage node was declared lost while it handed in notes. | not shown to be a bug |
 | [B558](2558-b558-a-count-of-many-keys.md) | A count of many single keys timed out on slow storage. | fixed |
-| [B560](2560-b560-a-refused-outside-etcd.md) | No command said that an outside etcd was refused. | partly fixed |
-| [B561](2561-b561-deleted-bytes-in-shared-files.md) | `tern compact` left deleted bytes in shared files. | partly fixed |
+| [B560](2560-b560-a-refused-outside-etcd.md) | No command said that an outside etcd was refused. | fixed, but for B585 |
+| [B561](2561-b561-deleted-bytes-in-shared-files.md) | `tern compact` left deleted bytes in shared files. | fixed, but for B575, B580 and B586 |
 | [B562](2562-b562-a-due-cell-is-returned-as-the-quorum-returns.md) | A due cell is returned as etcd's quorum returns. | fixed |
 | [B563](2563-b563-two-changed-tests-were-wrong.md) | Two tests that were changed after they failed had been wrong. | not a bug |
 | [B564](2564-b564-a-stopping-bridge-skipped-the-check-of-case.md) | A bridge that was stopped at once skipped the check of case. | fixed |
@@ -407,7 +408,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 | [B566](2566-b566-a-drop-after-lost-revisions.md) | A drop took nothing after the masters lost revisions. | fixed |
 | [B567](2567-b567-a-resumed-import-missed-a-slow-drop.md) | A resumed import missed a slow drop. | fixed |
 | [B568](2568-b568-a-member-that-is-slow-towards-its-peers.md) | Servers call a member of etcd that is slow towards its peers. | open |
-| [B569](2569-b569-a-thawed-server-logged-nothing.md) | A server that was frozen through an upgrade logged nothing (K42, K69). | partly fixed |
+| [B569](2569-b569-a-thawed-server-logged-nothing.md) | A server that was frozen through an upgrade logged nothing (K42, K69). | fixed; the cause of K42 is not proven |
 | [B570](2570-b570-the-checks-of-expiry-were-loosened.md) | The checks of expiry were loosened (K78 to K80). | fixed |
 | [B571](2571-b571-a-drain-was-refused-as-a-server-joined.md) | A drain was refused just after another server had joined. | fixed |
 | [B572](2572-b572-moves-back-fill-the-record-of-the-time.md) | Moves back to new lows fill the record of the time. | open |
@@ -429,7 +430,7 @@ Of those, B83, B87, B176, B193, B194, B197 and B198 are fixed, and so are parts 
 
 ## From the project's own record
 
-These were gathered by reading the documents, the journal and the tests of 0.1.0. One gets a B number when it is taken up. *By reading* means that nobody has reproduced it.
+These were gathered by reading the documents, the journal and the tests of 0.1.0, and each row describes that release. One gets a B number when it is taken up. *By reading* means that nobody has reproduced it.
 
 | bug | what happens | recorded in | state |
 | --- | --- | --- | --- |
@@ -478,7 +479,7 @@ These were gathered by reading the documents, the journal and the tests of 0.1.0
 | K43 (rest of B184) | While two nodes of a log cannot replay their journals, its recovery waits, though the third may have every record. A damaged record within the mark leaves a hole that only `tern check` finds. | journal/684, "Cost" | see B528 |
 | K44 (rest of B187) | With a large catalog, flushes before a trim still timed out in two of three runs after the fix, though only for half a minute. Logs grow meanwhile. | journal/687 | see B546 |
 | K45 (rest of B195) | A wide writer's first wait for an owner that is too slow for relays is half a minute. An owner whose delay varies around 500 ms still comes and goes, which cost 25 to 37 s. | journal/695, "Cost" | see B504 |
-| K46 | Three kinds of power cut wait for an absent machine or a person, against the brief's 60 s. One was an expected failure of B82, and became a promise. So does one new folder beside a node that is down, in a cluster of three. | docs/developing/promises.md "Power cuts that wait", journal/710, journal/794 | see B527 |
+| K46 | Three kinds of power cut wait for an absent machine or a person, against the 60 s of P10. One was an expected failure of B82, and became a promise. So does one new folder beside a node that is down, in a cluster of three. | docs/developing/promises.md "Power cuts that wait", journal/710, journal/794 | see B527 |
 | K47 | Partial cuts last until a person acts: a server that only clients miss; two servers that miss each other; most servers cut off from one another. | docs/design/guarantees.md | open |
 | K48 | If another program takes the last byte of all storage disks, writes in flight hang, and nothing can be dropped or recovered. | docs/operating/storage.md, "Full disks" | see B529 |
 | K49 | One tablet that is not served, or one unreadable file, stops all off-site points. After a cold start the first point takes minutes. A collection holds all objects' names in the leader's memory, unmeasured at size. | journal/966, journal/983 | see B513 |
@@ -492,7 +493,7 @@ These were gathered by reading the documents, the journal and the tests of 0.1.0
 | K57 | A server that stopped for 2 s of every 2.7 kept tablets after 30 s, and was not fenced (P87). The cause is unknown. | runs.md §29 | see B535 |
 | K58 | Nothing moves tablets off a machine that is merely slow, and wide writes end up to 21 s after their tablets are back. | journal/942, journal/943 | see B536 |
 | K59 | Reads spent 5.0 s in `scan` while two storage nodes were starting, and the loss of one master cost 3.0 s (P40). | journal/1037 | see B530 |
-| K60 | With the off-site bucket hung, a read touched up to 31 files, against 6 otherwise, and disk use did not level off. Nobody looked why. The brief names this failure, and P94 says that nothing waits for that bucket. | journal/1025, "The bucket that hangs" | see B547 |
+| K60 | With the off-site bucket hung, a read touched up to 31 files, against 6 otherwise, and disk use did not level off. Nobody looked why. P94 says that nothing waits for that bucket. | journal/1025, "The bucket that hangs" | see B547 |
 | K61 (rest of B130) | At SIGTERM a write can still end as unknown, against P45. Without TLS a trial had 11 resets, which were not traced. | journal/630, docs/operating/tablets.md | see B537 |
 | K62 | After a lag of expiry, compaction goes by a tablet's longest lag, and a tablet that is ahead takes each server-stamped row as a transaction, perhaps for months. Neither was measured. | journal/796, "What is left" | see B544 |
 | K63 | Garbage in a bucket outlasts its bounds (P39) if the cluster reboots whole each week and has over 8,192 such files. | journal/791 | see B515 |
@@ -500,12 +501,12 @@ These were gathered by reading the documents, the journal and the tests of 0.1.0
 | K65 | The changelog still has its line on MQTT bridges twice, once without the warning, though 6f447577 and two entries say that it is mended. | CHANGELOG.md "From cluster version 4", journal/1038, journal/1040 | fixed |
 | K66 | The guarantees still quote the run on eleven machines as the latest: no recovery over 44 s. The later run had one of 450 s. | docs/design/guarantees.md "The promises", journal/1037 | fixed |
 | K67 | The dashboard misses the first error of each kind, since a labelled counter first appears at 1. | journal/995 | see B449 |
-| K68 | It failed once, and the message was lost. The cause is inferred: an idle server holds 3 to 5 MB more for a moment, and why is not recorded. The test now takes the median of five readings (305a41f5), with the same limits. | journal/978 | see B551 |
-| K69 | Failed once on a crowded machine: the symptom is K42. | journal/1000 | see B569 |
-| K70 | Its S3 server passed the client's 5 s under the race detector. Nothing was done. | journal/1033 | see B551 |
-| K71 | After its fix it still took up to 41 s under the detector on crowded cores, and four runs were cut off at 25 s. | journal/978 | see B551 |
-| K72 | Each failed once under the detector, unexplained: a killed master's port was still taken after 2 s, and an idle tablet measured 28 KB. | journal/760 | see B549 |
-| K73 | It missed its 4 s again after it was given cores of its own. | journal/760 | see B551 |
+| K68 | `e2e.TestAFullBlockCacheTakesNoMoreHeapThanItsBudget` failed once, and the message was lost. The cause is inferred: an idle server holds 3 to 5 MB more for a moment, and why is not recorded. The test now takes the median of five readings (305a41f5), with the same limits. | journal/978 | see B551 |
+| K69 | `accidents.TestTheNextVersionRollsIn` failed once on a crowded machine: the symptom is K42. | journal/1000 | see B569 |
+| K70 | The S3 server of `s3.TestListingAndDeletingSeveralPages` passed the client's 5 s under the race detector. Nothing was done. | journal/1033 | see B551 |
+| K71 | After its fix, `bigtable.TestMergedWritesAreReadBackAmongBusyRowsAndCancellations` still took up to 41 s under the detector on crowded cores, and four runs were cut off at 25 s. | journal/978 | see B551 |
+| K72 | `e2e.TestUpComesBackWithItsData` and `clustertest.TestAnIdleTabletCostsUnder8KiBAndNoGoroutine` each failed once under the detector, unexplained: a killed master's port was still taken after 2 s, and an idle tablet measured 28 KB. | journal/760 | see B549 |
+| K73 | `e2e.TestReadsThatWaitForTheBucketLeaveRoomForOthers` missed its 4 s again after it was given cores of its own. | journal/760 | see B551 |
 | K74 | Google's Go suite has 2 s for a test, and failed three runs in four on a busy machine. | journal/646, journal/790 | see B551 |
 | K75 | Tests with real processes time out on crowded cores or a slow disk: 32 in one run, 12 in another. They were never repeated in bulk, so their rates are unknown. | journal/760, 785, 794, 795, 978, 337, 285 | see B551 |
 | K76 | Go's race detector crashed in 6 runs of 300. Every test that reaches `synctest` now has one thread under it, so none runs in parallel there. | journal/978 | see B551 |
@@ -528,4 +529,4 @@ These were gathered by reading the documents, the journal and the tests of 0.1.0
 | K93 | The off-site copy's age understates if clocks are set back while all masters are off. | docs/design/guarantees.md | see B407 |
 | K94 (rest of B197) | A flood of cancelled calls holds up its connection's writes, if headers pass 1 KiB or no call has succeeded yet. | journal/697 | see B435 |
 | K95 | `TestExpiryUnderRandomClocks` once saw a client's cell 7 s later than is allowed, when the masters restarted 1 s after a reboot of all with clocks 6.7 s behind. | seed 403065005304 | see B430 |
-| K96 | B203's fix changed `TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed`, which no longer requires the trim. A companion that does failed its one run, before B301's fix: the logs would not seal. | here | see B531 |
+| K96 | B203's fix changed `TestBugAcceptLossWithNoCopySinceTheCatalogWasFlushed`, which no longer requires the trim. A companion that does failed its one run, before B301's fix: the logs would not seal. | a review of B203's fix | see B531 |

@@ -16,7 +16,7 @@ An independent test of the first fix found that a probe of one byte passed a lin
 
 ## Test
 
-`accidents.TestBugAServerThatMissesTheBucketKeepsItsTablets`, and the two beside it. The slow bucket, and three servers of six, were shown only by the testers' scripts.
+`accidents.TestBugAServerThatMissesTheBucketKeepsItsTablets`, and the two beside it. The slow bucket, and three servers of six, were shown only by the scripts of independent tests.
 
 ## Cost
 
