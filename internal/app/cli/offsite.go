@@ -25,6 +25,8 @@ If the site is lost, 'tern init --from' founds a cluster that serves the newest 
 		a.clientCommand(&cobra.Command{Use: "status", Short: "Show the copy's age and URL", Example: "  tern offsite status --json"}, showOffsite),
 		a.clientCommand(&cobra.Command{
 			Use: "sync", Short: "Wait until the copy has all that has been written so far", Example: "  tern offsite sync --timeout 1h",
+			Long: `Wait for a new point, and have the servers read back all that it needs. That downloads as much as the tables hold.
+To know only that a point has been taken, see 'tern offsite status'.`,
 		}, syncOffsite),
 		a.clientCommand(&cobra.Command{Use: "stop", Short: "Stop adding to the copy, and delete nothing", Example: "  tern offsite stop"},
 			func(ctx context.Context, c *tern.Client, out *output, _ []string) error {

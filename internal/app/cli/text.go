@@ -51,8 +51,13 @@ func formatTimestamp(ts tern.Timestamp) string {
 // sizeFlag is a number of bytes that may be written with a unit.
 type sizeFlag struct{ bytes *int64 }
 
-func (f sizeFlag) Type() string   { return "size" }
-func (f sizeFlag) String() string { return strings.ReplaceAll(size(*f.bytes), " ", "") }
+func (f sizeFlag) Type() string { return "size" }
+func (f sizeFlag) String() string {
+	if *f.bytes == 0 {
+		return "0" // So that the help shows no default for a flag that has none.
+	}
+	return strings.ReplaceAll(size(*f.bytes), " ", "")
+}
 
 func (f sizeFlag) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
