@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,6 +120,34 @@ func TestAClientFollowsItsOwnClusterAfterAnAcceptedLoss(t *testing.T) {
 		st.must(put(st.within(serviceLimit), client, "a", "new"))
 		was := st.rows(notes)[0].Owner
 		restore := st.blackout(nil)
+		segments := st.segmentsOf(was.Incarnation, ids.DataGroup)
+		st.zeroEverywhere(segments[len(segments)-1].File, 0)
+		restore()
+		st.eventually(2*serviceLimit, func(ctx context.Context) error { return st.admin.AcceptLoss(ctx, was.Name) })
+		_, err := get(st.within(serviceLimit), client, "a")
+		st.must(err)
+	})
+}
+
+// B588: that log had no recorded end. So a server that had joined since the time was last published passed for one that a copy has never heard of.
+func TestBugAClientIsShutOutByTheAcceptedLossOfANewServersLog(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		publishAgain := st.always(world.Lose, func(s world.Step) bool { return s.What == "txn" && strings.HasSuffix(s.On, "/horizon") })
+		st.receiver.terminate()()
+		var was wire.Owner
+		st.eventually(serviceLimit, func(ctx context.Context) error {
+			err := st.admin.Move(ctx, notes, []byte("a"), st.receiver.Name)
+			was = st.rows(notes)[0].Owner
+			return err
+		})
+		client := st.warmClient()
+		defer client.Close()
+		st.must(put(st.within(serviceLimit), client, "a", "new"))
+		if tick, _, err := st.registry.Tick(st.ctx); err != nil || uint64(tick) > uint64(was.Incarnation) {
+			st.must(fmt.Errorf("incarnation %d did not join after revision %d: %w", was.Incarnation, tick, err))
+		}
+		restore := st.blackout(nil)
+		publishAgain()
 		segments := st.segmentsOf(was.Incarnation, ids.DataGroup)
 		st.zeroEverywhere(segments[len(segments)-1].File, 0)
 		restore()

@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -134,25 +135,25 @@ func (roll *Roll) Confirm(ctx context.Context, next Segment) error {
 	return err
 }
 
-// CloseSegment records the end of a dead writer's segment, unless one has been.
-// With it goes a Tail for each holder whose disk had no say in that.
-func (r *Registry) CloseSegment(ctx context.Context, closed Segment, unheard ...Holder) error {
-	return r.closeSegment(ctx, closed, unheard, false)
-}
-
-// CloseWholeLog is CloseSegment for a last segment whose end is after all that was acknowledged. It keeps that end for CheckHistory.
+// CloseWholeLog records the end of a dead writer's last segment, unless one has been. That end is after all that was acknowledged,
+// and is kept for CheckHistory. With it goes a Tail for each holder whose disk had no say in it.
 func (r *Registry) CloseWholeLog(ctx context.Context, closed Segment, unheard ...Holder) error {
-	return r.closeSegment(ctx, closed, unheard, closed.Group == ids.DataGroup)
+	return r.closeLog(ctx, closed, unheard, closed.Last)
 }
 
-func (r *Registry) closeSegment(ctx context.Context, closed Segment, unheard []Holder, keepEnd bool) error {
+// CloseLogAtALoss is CloseWholeLog for a log that may have gone further. The loss is accepted, so to CheckHistory it reaches every mark.
+func (r *Registry) CloseLogAtALoss(ctx context.Context, closed Segment, unheard ...Holder) error {
+	return r.closeLog(ctx, closed, unheard, math.MaxUint64)
+}
+
+func (r *Registry) closeLog(ctx context.Context, closed Segment, unheard []Holder, reaches ids.Position) error {
 	old, revision, err := get[Segment](ctx, r, closed.key())
 	if err != nil || revision == 0 || old.Closed {
 		return err
 	}
 	ops := []kv.Op{put(closed.key(), closed)}
-	if keepEnd {
-		ops = append(ops, put(keyspace.EndKey(closed.File.Writer), wire.LogMark{Writer: closed.File.Writer, Position: closed.Last}))
+	if closed.Group == ids.DataGroup {
+		ops = append(ops, put(keyspace.EndKey(closed.File.Writer), wire.LogMark{Writer: closed.File.Writer, Position: reaches}))
 	}
 	for _, h := range unheard {
 		tail := Tail{Node: h.Name, Disk: h.Disk, File: closed.File, Group: closed.Group, Last: closed.Last, Bytes: closed.Bytes}

@@ -144,7 +144,7 @@ func sealLog(ctx context.Context, reg *registry.Registry, s sealer, log ids.Log)
 	}
 	seg.Closed, seg.Last, seg.Bytes = true, end.Last, end.Bytes
 	if s.atALoss {
-		return reg.CloseSegment(ctx, seg, end.unheard...)
+		return reg.CloseLogAtALoss(ctx, seg, end.unheard...)
 	}
 	return reg.CloseWholeLog(ctx, seg, end.unheard...)
 }
