@@ -72,6 +72,7 @@ type publisher struct {
 // so that cells go on expiring. It does that in etcd, so whoever serves a tablet next brings no cell back.
 func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 	var mine kv.Revision // Of the last publication that this server made or had to fetch.
+	var failed time.Time
 	var p publisher
 	standBy := watermarkStale/3 + rand.N(watermarkStandBy)
 	for ctx.Err() == nil {
@@ -81,19 +82,21 @@ func (s *server) keepWatermarkMoving(ctx context.Context, in *incarnation) {
 		} else if newest.Revision == mine {
 			timeout = watermarkStale + watermarkStale/10
 		}
+		wait := timeout/3 - time.Since(failed)
 		if _, late := s.time.Late(); newest.Revision == 0 {
-			_ = backoff.Sleep(ctx, watermarkStale)
-			continue
-		} else if late < timeout && !s.time.Stale() {
-			_ = backoff.Sleep(ctx, min(timeout-late, watermarkStale))
+			wait = watermarkStale
+		} else if !s.time.Stale() {
+			wait = max(wait, timeout-late)
+		}
+		if wait > 0 {
+			_ = backoff.Sleep(ctx, min(wait, watermarkStale/3)) // A poll or a record may shorten the wait, and hold up reads until it ends.
 			continue
 		}
 		call, cancel := context.WithTimeout(ctx, watermarkStandBy)
-		mine = s.advanceWatermark(call, in, &p)
-		cancel()
-		if mine == 0 {
-			_ = backoff.Sleep(ctx, timeout/3)
+		if mine = s.advanceWatermark(call, in, &p); mine == 0 {
+			failed = time.Now()
 		}
+		cancel()
 	}
 }
 

@@ -28,3 +28,24 @@ func TestReadsWaitAfterAStallUntilAllHaveVouchedOrOneIsSilent(t *testing.T) {
 		})
 	}
 }
+
+// A poll tells this server of a pause. Another, which has not been told, publishes first.
+func TestAPauseIsNoStallThoughARecordThatLacksItComesFirst(t *testing.T) {
+	const pause = 4 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		f, began := polled(OrProcess(nil)), time.Now().UnixMicro()
+		publish := func(revision int64, ahead time.Duration) {
+			f.Learn(Record{Run: time.Now().Add(ahead).UnixMicro(), Heard: began, VouchedFrom: 1}, revision)
+		}
+		publish(2, 0)
+		pollAhead(f, pause)
+		publish(3, 0)
+		if publish(4, pause); f.Awaited(time.Second) != nil {
+			t.Error("reads wait after a pause")
+		}
+		time.Sleep(2 * time.Second)
+		if publish(5, pause); f.Awaited(time.Second) == nil {
+			t.Error("no read waits after a stall that follows the pause")
+		}
+	})
+}
