@@ -997,3 +997,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2587](2587-b587-one-open-share-was-asked-after-seldom.md) B587: one open share was asked after less and less often
 - [2588](2588-b588-an-accepted-loss-shut-out-a-client.md) B588: an accepted loss shut out a running client
 - [2593](2593-b593-a-pause-was-taken-for-a-stall.md) B593: a server took its own pause for a stall of etcd
+- [2599](2599-b599-the-healthy-drain-had-two-large-files.md) B599: the healthy drain of the test of alerts had two large files

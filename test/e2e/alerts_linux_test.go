@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -149,19 +150,43 @@ func (s *stage) keep(request func(context.Context) error) {
 
 func (s *stage) rewriteRows(ctx context.Context) error { return s.writeRows(ctx, 0, 10) }
 
-// healthyDrain retires a server and a storage node, under load. The second takes longer than any rule waits.
+// healthyDrain retires a server and a storage node, under load. The second takes longer than any rule waits, since all of
+// 16 MB goes to one node. As in a drain of real size, no one file or log segment takes long: the count of repairs would stand still.
 func healthyDrain(s *stage) {
-	s.start(local.Options{Servers: 2, Stores: 4, StoreArgs: []string{"--repair-rate=256KiB"}})
-	s.store(20)
-	fullest, _ := s.fullestStores()
+	const tables, tableBytes = 32, 500_000
+	s.start(local.Options{Servers: 2, Stores: 4, StoreArgs: []string{"--repair-rate=256KiB"}, ServerArgs: []string{"--log-bytes=16MiB"}})
+	s.tern("drain store-4").succeeds()
+	for i := range tables {
+		s.storeTable(i, noise(i, tableBytes))
+	}
+	s.must(s.client.Flush(s.ctx, rigTable)) // Or its rows would keep the logs, which would be copied too.
 	s.keep(s.rewriteRows)
 	s.keep(s.peek)
 	s.prometheus.awaitQuiet()
 	s.retire("server-2")
 	s.prometheus.await(fmt.Sprint("tern_cluster_repairs offset ", shorten(30*time.Minute)))
-	s.retire(fullest)
+	s.tern("drain store-4 --cancel").succeeds()
+	s.retire("store-1")
+	s.prometheus.await(fmt.Sprintf("max_over_time(min_over_time(tern_cluster_repairs[%v])[1h:1s]) > 0", shorten(40*time.Minute)))
 	s.prometheus.awaitQuiet()
 	s.verify()
+	for i := range tables {
+		row, err := s.client.Table(fmt.Sprint("t", i)).Get(s.ctx, []byte("k"))
+		s.must(err)
+		if value, _ := row.Value("f", nil); !bytes.Equal(value, noise(i, tableBytes)) {
+			s.Errorf("table t%d has the wrong value", i)
+		}
+	}
+}
+
+// storeTable makes the nth of some tables that each have one cell, in a file of its own.
+func (s *stage) storeTable(n int, value []byte) {
+	table := fmt.Sprint("t", n)
+	s.must(s.client.CreateTable(s.ctx, api.Schema{Name: table, Families: []api.Family{{Name: "f"}}}))
+	s.await("a write goes through", func() error {
+		return s.client.Table(table).Apply(s.ctx, []byte("k"), api.Put("f", nil, 1000, value))
+	})
+	s.must(s.client.Flush(s.ctx, table))
 }
 
 func (s *stage) retire(node string) {
@@ -229,12 +254,7 @@ func diskFills(s *stage) func() {
 			megabyte = append(megabyte, rowValue(i)...)
 		}
 		for i := range 70 {
-			table := fmt.Sprint("t", i)
-			s.must(s.client.CreateTable(s.ctx, api.Schema{Name: table, Families: []api.Family{{Name: "f"}}}))
-			s.await("a write goes through", func() error {
-				return s.client.Table(table).Apply(s.ctx, []byte("k"), api.Put("f", nil, 1000, megabyte))
-			})
-			s.must(s.client.Flush(s.ctx, table))
+			s.storeTable(i, megabyte)
 		}
 	}
 }
