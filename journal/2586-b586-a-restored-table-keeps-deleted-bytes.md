@@ -6,16 +6,17 @@ An independent test of B561's fix flushed two tables into one file, restored a c
 
 ## Cause
 
-By reading, `Coverage.Add` counts a section twice if two tables share it, so the file seems wholly alive. `Overdue` does the same, which may break the bound of 28 days.
+`Coverage.Add` counted a section once for each table that shares it, so the file seemed wholly alive. `Overdue` used the same sum, which broke the bound of 28 days.
 
 ## Fix
 
-None has been tried.
+A section counts once, by its offset. The sum is only advice to rewrite: it deletes nothing.
 
 ## Test
 
-None yet.
+The case "restored" of `sim.TestBugACompactionLeavesDeletedBytesInASharedFile`, and two cases of `compaction.TestAnOldFileIsOverdueIfAnyOfItsRowsIsInNoSlice`.
+The first passed without the fix while it restored only one copy, which was smaller than the dead section.
 
 ## Cost
 
-None.
+A round of the collector holds 24 bytes more for each file, and 8 for each section.

@@ -16,6 +16,15 @@ func TestBugACompactionLeavesDeletedBytesInASharedFile(t *testing.T) {
 			_, err := st.admin.CreateBackup(st.within(serviceLimit), "kept", "other", time.Now().Add(time.Hour))
 			st.must(err)
 		},
+		"restored": func(st *stage) { // B586.
+			ctx := st.within(serviceLimit)
+			_, err := st.admin.CreateBackup(ctx, "kept", "other", time.Now().Add(time.Hour))
+			st.must(err)
+			for _, table := range []string{"copy1", "copy2"} { // Together they outweigh the dead section.
+				st.must(st.admin.RestoreTable(ctx, table, "kept", tern.RestoreOptions{}))
+			}
+			st.must(st.admin.DeleteBackup(ctx, "kept"))
+		},
 		"moved away": func(st *stage) {
 			st.must(st.admin.Move(st.within(serviceLimit), "other", []byte("a"), st.receiver.Name))
 		},

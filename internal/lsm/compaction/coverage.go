@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"hash/maphash"
+	"slices"
 
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/lsm/tablet"
@@ -15,10 +16,11 @@ import (
 type Coverage map[ids.File]fileCoverage
 
 type fileCoverage struct {
-	sectionBytes int64  // Of the sections whose first row is in some slice.
-	cuts         uint64 // Has a hash of each cut end of a slice. Two slices that meet there cancel out.
-	longest      int64  // The size of the longest section that a slice is in.
-	old          bool   // A slice in it is old, and has no other reason to be rewritten or to expire.
+	starts       []int64 // The sorted offsets of the sections whose first row is in some slice. Restored tables share sections.
+	sectionBytes int64   // Of those sections.
+	cuts         uint64  // Has a hash of each cut end of a slice. Two slices that meet there cancel out.
+	longest      int64   // The size of the longest section that a slice is in.
+	old          bool    // A slice in it is old, and has no other reason to be rewritten or to expire.
 }
 
 var cutSeed = maphash.MakeSeed()
@@ -35,7 +37,8 @@ func (all Coverage) Add(c tablet.Contents, watermark int64, wanted func(ids.File
 		f.longest = max(f.longest, s.Section.Length)
 		if s.CutStart {
 			f.cuts += hashCut(s, s.Range.Start)
-		} else {
+		} else if at, counted := slices.BinarySearch(f.starts, s.Section.Offset); !counted {
+			f.starts = slices.Insert(f.starts, at, s.Section.Offset)
 			f.sectionBytes += s.Section.Length
 		}
 		if s.CutEnd {

@@ -96,6 +96,8 @@ func TestAnOldFileIsOverdueIfAnyOfItsRowsIsInNoSlice(t *testing.T) {
 		"whole":                 {[]tablet.Contents{section(0), section(1)}, 4 * week, false},
 		"whole after splits":    {[]tablet.Contents{section(0), left, middle, right}, 4 * week, false},
 		"a section is dead":     {[]tablet.Contents{section(0)}, 4 * week, true},
+		"and another is shared": {[]tablet.Contents{section(0), section(0)}, 4 * week, true}, // B586.
+		"whole, and shared":     {[]tablet.Contents{section(0), section(1), section(0), left, middle, right}, 4 * week, false},
 		"but it is young":       {[]tablet.Contents{section(0)}, 3 * week, false},
 		"but it will expire":    {[]tablet.Contents{windowed}, 4 * week, false},
 		"but it is due anyway":  {[]tablet.Contents{section(0).WithDropTime(span(1, 2), week)}, 4 * week, false},
