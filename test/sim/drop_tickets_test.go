@@ -38,6 +38,29 @@ func TestBugADropTakesNothingAfterLostRevisions(t *testing.T) {
 	})
 }
 
+// B590. The client must cancel its drop before it writes those rows, and the masters have lost the drop's ticket.
+func TestBugALostTicketFailsItsClientsLaterWrites(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client := st.warmClient()
+		defer client.Close()
+		st.loseLastRevisions(func() {
+			st.must(parallel.Times(st.within(serviceLimit), 50, 500, func(ctx context.Context, _ int) error {
+				_, err := st.registry.NewTicket(ctx)
+				return err
+			}))
+			defer st.always(world.Lose, func(s world.Step) bool {
+				return s.What == string(wire.DropRows) || s.What == string(wire.CancelDrops)
+			})()
+			st.requireUnknown(client.DropRows(st.within(200*time.Millisecond), notes, tern.Prefix([]byte("k"))))
+		})
+		time.Sleep(5 * time.Second)
+		st.must(put(st.within(serviceLimit), client, "k1", "new"))
+		st.expect("k1", "new")
+		st.dropPrefix(st.admin, "k")
+		st.expect("k1", "")
+	})
+}
+
 // B567. The drop that passes it is in the same tablet, or in another.
 func TestBugAnImportsMarkMissesASlowDrop(t *testing.T) {
 	for _, other := range []string{"a", "z"} {

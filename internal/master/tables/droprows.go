@@ -71,7 +71,11 @@ func (t *Manager) CancelDrops(ctx context.Context, request *wire.DropRowsRequest
 	return nil, nil
 }
 
+// maxLostRevisions is far more than the masters can lose within a generation, and little enough to make up for.
+const maxLostRevisions = 1 << 20
+
 // ticketOf refuses a ticket that was never issued. Once in a tablet's row, it would keep out all later drops.
+// One that is little ahead may have been issued in revisions that the masters have lost, so the tickets catch up with it.
 func (t *Manager) ticketOf(ctx context.Context, request *wire.DropRowsRequest) (ids.Ticket, error) {
 	if request.Ticket == 0 {
 		ticket, err := t.DropTicket(ctx, nil)
@@ -84,8 +88,13 @@ func (t *Manager) ticketOf(ctx context.Context, request *wire.DropRowsRequest) (
 	if err != nil {
 		return 0, errs.New(errs.Busy, "checking the ticket of the drop: %w", err)
 	}
-	if request.Ticket > limit {
+	if request.Ticket > limit+maxLostRevisions {
 		return 0, errs.New(errs.Invalid, "ticket %d has not been issued: get one from %s", request.Ticket, wire.DropTicket)
+	}
+	for limit < request.Ticket {
+		if limit, err = t.Registry.NewTicket(ctx); err != nil {
+			return 0, errs.New(errs.Busy, "catching up with the ticket of the drop: %w", err)
+		}
 	}
 	t.tickets.note(request.Ticket)
 	return request.Ticket, nil
