@@ -998,3 +998,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2588](2588-b588-an-accepted-loss-shut-out-a-client.md) B588: an accepted loss shut out a running client
 - [2593](2593-b593-a-pause-was-taken-for-a-stall.md) B593: a server took its own pause for a stall of etcd
 - [2599](2599-b599-the-healthy-drain-had-two-large-files.md) B599: the healthy drain of the test of alerts had two large files
+- [2589](2589-b589-a-point-with-anothers-bytes.md) B589: an off-site point with an older one's bytes was restored
+- [2590](2590-b590-a-lost-ticket-fails-later-writes.md) B590: a drop's lost ticket failed its client's later writes
+- [2591](2591-b591-a-renamed-host-needs-a-name.md) B591: a storage node on a renamed host needs `--name`
+- [2592](2592-b592-a-file-with-anothers-bytes.md) B592: a sorted file with another's bytes is read

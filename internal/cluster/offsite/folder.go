@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/meta/catalog"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/s3"
 )
@@ -73,6 +74,9 @@ func (f Folder) read(ctx context.Context, name string) (object []byte, _ error) 
 	}
 }
 
+// errAnothers is for an object that is sound in itself, as after it was put back under the wrong name.
+var errAnothers = errs.New(errs.Corrupt, "it has the bytes of another object")
+
 // blame says which object is missing or damaged.
 func (f Folder) blame(name string, err error) error {
 	switch {
@@ -95,7 +99,21 @@ func load[T Point | Part](ctx context.Context, f Folder, name string) (*T, error
 
 // Point reads a point, or a pin.
 func (f Folder) Point(ctx context.Context, name string) (*Point, error) {
-	return load[Point](ctx, f, name)
+	return f.copyOf(ctx, name, name)
+}
+
+// Pinned reads the point that a source has pinned.
+func (f Folder) Pinned(ctx context.Context, source registry.Source) (*Point, error) {
+	return f.copyOf(ctx, source.Pin, source.Original)
+}
+
+// copyOf reads an object that must have the bytes of an original.
+func (f Folder) copyOf(ctx context.Context, name, original string) (*Point, error) {
+	point, err := load[Point](ctx, f, name)
+	if err != nil {
+		return nil, err
+	}
+	return point, f.blame(name, point.requireName(original))
 }
 
 // Part reads a part, and sees that it has all the log that its tablets need.
@@ -103,6 +121,9 @@ func (f Folder) Part(ctx context.Context, name Object) (*Part, error) {
 	part, err := load[Part](ctx, f, name.String())
 	if err != nil {
 		return nil, err
+	}
+	if part.Seq != 0 && part.Seq != name.Seq {
+		return nil, f.blame(name.String(), errAnothers)
 	}
 	reached := part.Through
 	for i := range part.Tablets {

@@ -114,6 +114,7 @@ type Part struct {
 	Through ids.Position
 	// Log has no gap, and holds the records after the least Tablet.After. It may go on past Through.
 	Log []Chunk
+	Seq uint64 `cbor:",omitempty"` // As in its name. Parts of 0.1.0 have none.
 }
 
 // Tablet is a row, followed by the records for its keys from After+1 to Part.Through.

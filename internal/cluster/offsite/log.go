@@ -58,7 +58,7 @@ func (c Chunk) Records(object []byte, each func(ids.Position, []byte) error) err
 		return err
 	}
 	if len(body) < seqBytes || binary.LittleEndian.Uint64(body) != c.Object.Seq {
-		return errs.New(errs.Corrupt, "it has the bytes of another object")
+		return errAnothers
 	}
 	body = body[seqBytes:]
 	for position := c.First; position <= c.Last; position++ {
@@ -85,7 +85,7 @@ func ImportedSegments(ctx context.Context, reg *registry.Registry, fc *files.Cli
 	if err != nil {
 		return nil, err
 	}
-	point, err := folder.Point(ctx, source.Pin)
+	point, err := folder.Pinned(ctx, source)
 	if err != nil {
 		return nil, err
 	}

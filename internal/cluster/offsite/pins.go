@@ -62,7 +62,11 @@ func (f Folder) Pin(ctx context.Context, original, pin string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := Decode[Point](object); err != nil {
+	point, err := Decode[Point](object)
+	if err == nil {
+		err = point.requireName(original)
+	}
+	if err != nil {
 		return f.blame(original, err)
 	}
 	if err := f.Write(ctx, pin, object); err != nil {

@@ -35,14 +35,26 @@ func (n PointName) String() string {
 	return pointsFolder + fmt.Sprintf(pointFormat, ^n.Number, n.Ended, n.Run, n.Token)
 }
 
+// parsePointName is the inverse of String.
+func parsePointName(name string) (n PointName, ok bool) {
+	_, _ = fmt.Sscanf(name, pointsFolder+pointFormat, &n.Number, &n.Ended, &n.Run, &n.Token) // The comparison below finds every failure.
+	n.Number = ^n.Number
+	return n, n.String() == name
+}
+
+// requireName fails if the name is that of another point. A pin's name tells nothing.
+func (p *Point) requireName(name string) error {
+	if n, ok := parsePointName(name); ok && n.Ended != p.Ended {
+		return errAnothers
+	}
+	return nil
+}
+
 // Points yields the points, newest first.
 func (f Folder) Points(ctx context.Context) iter.Seq2[PointName, error] {
 	return func(yield func(PointName, error) bool) {
 		for name, err := range f.names(ctx, pointsFolder, firstPoints) {
-			var n PointName
-			_, _ = fmt.Sscanf(name, pointFormat, &n.Number, &n.Ended, &n.Run, &n.Token) // The comparison below finds every failure.
-			n.Number = ^n.Number
-			if (err != nil || n.String() == pointsFolder+name) && !yield(n, err) {
+			if n, ok := parsePointName(pointsFolder + name); (err != nil || ok) && !yield(n, err) {
 				return
 			}
 		}

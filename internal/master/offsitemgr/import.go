@@ -48,7 +48,7 @@ func (m *Manager) openImport(ctx context.Context, source registry.Source) (_ *im
 	if in.folder, err = m.pin(ctx, source); err != nil {
 		return nil, err
 	}
-	if in.point, err = in.folder.Point(ctx, source.Pin); err != nil {
+	if in.point, err = in.folder.Pinned(ctx, source); err != nil {
 		return nil, err
 	}
 	known, err := m.Registry.Sources(ctx)

@@ -66,11 +66,10 @@ func (m *Manager) lostLog(ctx context.Context, source registry.Source) (lost []u
 	if err != nil {
 		return nil, err
 	}
-	name := source.Pin
 	if !source.Pinned || source.Released {
-		name = source.Original
+		source.Pin = source.Original
 	}
-	point, err := folder.Point(ctx, name)
+	point, err := folder.Pinned(ctx, source)
 	if err != nil {
 		return nil, err
 	}

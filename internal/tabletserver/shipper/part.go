@@ -181,9 +181,8 @@ func (s *session) uploadRows(ctx context.Context, tablets []published) error {
 }
 
 func (s *session) uploadPart(ctx context.Context, tablets []published, through ids.Position, log shippedLog) error {
-	part := offsite.Part{Through: through}
 	shipped := control.ShippedPart{Object: offsite.NewObject(offsite.Parts, s.writer), AuditsBehind: s.round.auditsBehind, Unread: s.auditor.unread()}
-	least := through
+	part, least := offsite.Part{Through: through, Seq: shipped.Object.Seq}, through
 	for _, t := range tablets {
 		span := offsite.Span{Table: t.row.Table, Range: t.row.Range}
 		part.Tablets = append(part.Tablets, offsite.Tablet{Span: span, After: t.after, Row: t.ref})
