@@ -20,4 +20,4 @@ To move only the neighbours on the same server would miss tablets that have move
 ## Cost
 
 Nothing records whose a dead section was, so a compaction has the partly dead shared files of all tables rewritten once, in the background.
-A change of leader forgets the files that are left, as it does the catalog's compaction.
+A change of leader forgot the files that were left, until B580.

@@ -375,8 +375,9 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 	l.tables = tables.Start(l.Term, l.serverMgr, l.assigner)
 	l.replicationMgr = replication.New(l.AsLeader, l.Files, l.master.LostAfter, l.serverMgr.Draining, l.Log)
 	l.Go(func() { l.replicationMgr.Run(l.Ctx) })
-	l.collector = filegc.Start(l.Term, l.serverMgr, l.replicationMgr,
-		filegc.Config{Pause: l.master.CollectEvery, Boot: l.master.boot(), Hold: l.master.BucketHold, Compactions: l.tables.Compactions})
+	l.collector = filegc.Start(l.Term, l.serverMgr, l.replicationMgr, filegc.Config{
+		Pause: l.master.CollectEvery, Boot: l.master.boot(), Hold: l.master.BucketHold, Compactions: l.tables.Compactions, Purged: l.tables.Purged,
+	})
 	l.offsite = offsitemgr.Start(l.Term, offsitemgr.Config{
 		Servers: l.serverMgr, Assigner: l.assigner, Tables: l.tables, Collector: l.collector, Clock: l.master.Clock, ReadSettings: l.readSettings,
 		NotePlace: func(ctx context.Context) (bool, error) {

@@ -57,15 +57,16 @@ func TestBugACompactionMergesEmptyTabletsWithConsecutiveStarts(t *testing.T) {
 	})
 }
 
+// B580.
 func TestBugANewLeaderForgetsWhatACompactionHadLeftToErase(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		st.put("carol", "kept")
 		st.compactCutsAtDeletedRows("bob")
 		st.killMasters()()
-		if cuts := st.cutsInAMinute(); cuts == "bob m " {
-			testkit.KnownBug(t, 580)("a tablet still begins at the deleted row")
-		} else {
-			testkit.Equal(t, "the cuts", cuts, "c m ")
-		}
+		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c m ")
+		time.Sleep(time.Minute)
+		left, err := st.registry.Erasures(st.within(serviceLimit))
+		st.must(err)
+		testkit.Equal(t, "the erasures that are left", len(left), 0)
 	})
 }

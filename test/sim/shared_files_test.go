@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -25,6 +27,10 @@ func TestBugACompactionLeavesDeletedBytesInASharedFile(t *testing.T) {
 			}
 			st.must(st.admin.DeleteBackup(ctx, "kept"))
 		},
+		"a new leader": func(st *stage) { // B580. The backup keeps the file until that leader has gone.
+			_, err := st.admin.CreateBackup(st.within(serviceLimit), "kept", "other", time.Now().Add(time.Hour))
+			st.must(err)
+		},
 		"moved away": func(st *stage) {
 			st.must(st.admin.Move(st.within(serviceLimit), "other", []byte("a"), st.receiver.Name))
 		},
@@ -48,6 +54,16 @@ func TestBugACompactionLeavesDeletedBytesInASharedFile(t *testing.T) {
 				meanwhile(st)
 				st.must(st.admin.Table(notes).Delete(ctx, []byte("a")))
 				st.must(st.admin.Compact(ctx, notes))
+				if name == "a new leader" {
+					time.Sleep(30 * time.Second)
+					st.killMasters()()
+					st.eventually(serviceLimit, func(ctx context.Context) error {
+						if err := st.admin.DeleteBackup(ctx, "kept"); !errors.Is(err, tern.ErrNotFound) {
+							return err
+						}
+						return nil
+					})
+				}
 				time.Sleep(40 * time.Second)
 				if file := st.fileWith([]byte(secret)); file != "" && name == "backed up" {
 					testkit.KnownBug(t, 575)("the deleted value is still in %s", file)

@@ -75,6 +75,8 @@ type Config struct {
 	Hold  time.Duration // See DefaultHold.
 	// Compactions counts the tables that have been compacted on request.
 	Compactions func() int64
+	// Purged is told that no shared file holds what so many of those have removed.
+	Purged func(ctx context.Context, compactions int64) error
 }
 
 // Collector is safe for concurrent use.
@@ -205,7 +207,9 @@ func (c *Collector) collect(ctx context.Context) error {
 		round.HeldBytes, round.HeldFor = round.HeldBytes+size, hold.Left
 	}
 	c.last.Store(&round)
-	c.purgedAfter = compactions
+	if c.purgedAfter = compactions; len(c.purging) == 0 {
+		leftOver = cmp.Or(leftOver, c.Purged(ctx, compactions))
+	}
 	return cmp.Or(c.listDue(ctx, hold), backoff.Sleep(ctx, rest), leftOver)
 }
 

@@ -98,6 +98,9 @@ func TestGoldenKeys(t *testing.T) {
 	check(r.ProposeBucket(ctx, "s3://name/prefix"))
 	check(r.ProposeBucket(ctx, "s3://too/late"))
 	must(r.NextMark(ctx, Mark{}))
+	earlier := must(term.BeginErasure(ctx, 9))
+	must(term.BeginErasure(ctx, 9))
+	check(term.EndErasure(ctx, earlier)) // The later one stays.
 
 	entries, _, err := store.List(ctx, "")
 	check(err)

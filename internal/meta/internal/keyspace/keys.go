@@ -36,6 +36,9 @@ const (
 	// A key here holds the wire.LogMark at which a data log was sealed. It outlasts the log's other records.
 	EndsPrefix = Root + "ends/"
 
+	// A key here, followed by a table's ID, is a registry.Erasure.
+	ErasuresPrefix = Root + "erasures/"
+
 	EventsPrefix = Root + "events/"
 
 	StoppedPrefix = Root + "stopped/"
@@ -158,7 +161,7 @@ var (
 	unsavedKeys = []string{
 		ClusterKey + "/", VotesPrefix, OffersPrefix, RestoringKey, DeletesHeldKey, SequenceKey, EventsPrefix, PagesPrefix, PinsPrefix, ComplaintsPrefix,
 		EarlierLeaderKey, LeaderKey, TurnKey, MastersPrefix, ServersPrefix, UnsteadyPrefix,
-		RunningPrefix, HeldPrefix, HeldRowsPrefix, ClosingPrefix, ReceiptsPrefix, StoppedPrefix, SwapKey, ReservedKey, BallotKey,
+		RunningPrefix, HeldPrefix, HeldRowsPrefix, ClosingPrefix, ReceiptsPrefix, StoppedPrefix, SwapKey, ReservedKey, BallotKey, ErasuresPrefix,
 	}
 	// routineKeys are prefixes of keys that change every second. An older value of one is still true.
 	routineKeys = []string{HorizonKey, TimeKey, CountsPrefix}
