@@ -33,6 +33,13 @@ func (s *sites) twoPoints() (first tern.OffsitePoint, older, newest offsite.Poin
 	return first, older, pointsIn(s.bucket, s.url)[0]
 }
 
+// lastPoint loses the site, which may have taken points that nobody asked for.
+func (s *sites) lastPoint() offsite.PointName {
+	s.destroy()
+	time.Sleep(time.Second) // For an upload that is on its way.
+	return pointsIn(s.bucket, s.url)[0]
+}
+
 func (s *sites) requireAnothersBytes(what string, err error) {
 	s.t.Helper()
 	if err == nil || !strings.Contains(err.Error(), "the bytes of another") {
@@ -49,7 +56,7 @@ func TestBugAPointWithAnOlderOnesBytesIsRestored(t *testing.T) {
 		time.Sleep(time.Second)
 		_, err := s.admin.RestoreOffsite(s.within(serviceLimit), "again", recordedTable, time.UnixMicro(newest.Ended+1), tern.RestoreOptions{})
 		s.requireAnothersBytes("a table's restore", err)
-		s.destroy()
+		s.overwrite(s.lastPoint().String(), older.String())
 		_, err = offsite.Choice{URL: s.url}.Read(s3.WithOpener(context.Background(), s.bucket.Open))
 		s.requireAnothersBytes("a founding", err)
 
@@ -65,9 +72,8 @@ func TestBugAPointWithAnOlderOnesBytesIsRestored(t *testing.T) {
 func TestBugAPartWithAnOlderOnesBytesIsRestored(t *testing.T) {
 	t.Parallel()
 	simulateSites(t, calm(), onRequest, func(s *sites) {
-		_, older, newest := s.twoPoints()
-		s.destroy()
-		folder := offsite.Folder{Store: s.bucket.Open(s.url)}
+		_, older, _ := s.twoPoints()
+		newest, folder := s.lastPoint(), offsite.Folder{Store: s.bucket.Open(s.url)}
 		was, err := folder.Point(context.Background(), older.String())
 		s.must(err)
 		is, err := folder.Point(context.Background(), newest.String())
