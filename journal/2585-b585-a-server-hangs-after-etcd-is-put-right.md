@@ -6,16 +6,19 @@ An independent test of the operator's tools started a server while an outside et
 
 ## Cause
 
-Not found. It waits in `anchorRoll`, for `AwaitSaved`. The test did not raise etcd's revision.
+The server's watches began at revisions of the old records, in which the storage nodes' leases then ran out. The client of etcd resumed them in the newest records, where nothing had happened to those leases.
+So the server's mirror had no running storage node, and `anchorRoll` waited for two of them for ever.
 
 ## Fix
 
-None has been tried.
+A node that has seen its masters' records refused ends its watches when it follows a timeline again. Every mirror is then read afresh, as after a compaction of etcd. An ordinary restart of the masters ends no watch.
+
+That needs a refusal. If no node objects to the old records before the newest are back, a mirror can still keep what it read from them. That was reasoned, and not tried.
 
 ## Test
 
-None yet.
+`continuity.TestBugAMirrorOutlivesTheRefusedRecordsThatItWasReadFrom`. With real processes and etcd 3.4.23, the server served within 7 s in four runs of four.
 
 ## Cost
 
-None.
+A goroutine for each watch, and one reading of every mirror after a refusal.

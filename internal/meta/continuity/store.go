@@ -73,8 +73,18 @@ func (f followingStore) Txn(ctx context.Context, conditions []kv.Unchanged, ops 
 }
 
 // Watch needs no waiting: a member refuses it until it meets the node's requirement.
+// It loses its place when a refusal ends, since its revision may be one of the refused records.
 func (f followingStore) Watch(ctx context.Context, prefix string, after kv.Revision) iter.Seq[[]kv.Entry] {
-	return f.raw.kv.Watch(ctx, prefix, after)
+	return func(yield func([]kv.Entry) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			defer cancel()
+			_, _ = f.await(ctx, func(s *followerState) bool { return s.refused != nil })
+			_, _ = f.await(ctx, func(s *followerState) bool { return s.err == nil })
+		}()
+		f.raw.kv.Watch(ctx, prefix, after)(yield)
+	}
 }
 
 func (f followingStore) Grant(ctx context.Context, ttl time.Duration) (lease kv.Lease, err error) {
