@@ -55,6 +55,8 @@ func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int6
 		steps[1].room = b.modest
 	}
 	defer b.straggler.CompareAndSwap(c, nil)
+	who := access.CallerOf(r.Context())
+	spare := func() bool { return b.spare(c, who) }
 	var body bytes.Buffer
 	for _, next := range steps {
 		if max(r.ContentLength, int64(body.Len())) > limit {
@@ -62,7 +64,7 @@ func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int6
 		}
 		if next.room != nil {
 			c.caller.Expect(maxWriteWait, 0) // After that it makes way for those who need its place.
-			if err := next.room.takeAmount(c, access.CallerOf(r.Context()), &c.sender, next.size); err != nil {
+			if err := next.room.takeAmount(c, who, &c.sender, next.size); err != nil {
 				return nil, err
 			}
 			c.caller.Arrived()
@@ -73,7 +75,7 @@ func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int6
 		}
 		err := c.transfer(http.NewResponseController(w).SetReadDeadline, func() error {
 			defer c.sender.Arrived()
-			_, err := body.ReadFrom(&upload{io.LimitReader(r.Body, next.size+1-int64(body.Len())), c, b.straggler, next.size, time.Now().Add(maxSilence)})
+			_, err := body.ReadFrom(&upload{io.LimitReader(r.Body, next.size+1-int64(body.Len())), c, spare, next.size, time.Now().Add(maxSilence)})
 			return err
 		})
 		switch {
@@ -89,18 +91,28 @@ func (b bodies) read(c *call, w http.ResponseWriter, r *http.Request, limit int6
 	return nil, invalid("the body has over %d MiB: send it in several requests", limit>>20)
 }
 
+// spare reports whether a call is the straggler, which it becomes if there is none.
+// It may then take any time, so it leaves the share of a token that has a limit: that has room for only one large body.
+func (b bodies) spare(c *call, who access.Caller) bool {
+	if !b.straggler.CompareAndSwap(nil, c) && b.straggler.Load() != c {
+		return false
+	}
+	b.large.leaveShare(who, &c.sender)
+	return true
+}
+
 // upload is a body whose call has stalled if nothing comes, or it has fallen behind the least pace.
 type upload struct {
 	io.Reader
-	call      *call
-	straggler *atomic.Pointer[call]
-	size      int64
-	due       time.Time // What has come is enough until then.
+	call  *call
+	spare func() bool
+	size  int64
+	due   time.Time // What has come is enough until then.
 }
 
 func (u *upload) Read(p []byte) (int, error) {
 	left := min(maxSilence, time.Until(u.due))
-	if left < maxSilence/2 && (u.straggler.CompareAndSwap(nil, u.call) || u.straggler.Load() == u.call) {
+	if left < maxSilence/2 && u.spare() {
 		left = maxSilence
 	}
 	u.call.caller.Expect(left, 0)

@@ -134,18 +134,25 @@ func TestBugALimitedTokenEvictsItsOwnWrite(t *testing.T) {
 }
 
 // B472. Each takes four minutes, and three fit.
-func TestBugSlowUploadsThatAreRetriedAllFinish(t *testing.T) {
+func TestBugSlowUploadsThatAreRetriedAllFinish(t *testing.T) { retrySlowUploads(t, nil, 5) }
+
+// They finish one after another.
+func TestALimitedTokensSlowUploadsThatAreRetriedAllFinish(t *testing.T) {
+	retrySlowUploads(t, &access.Token{Name: "limited", Grants: access.Grants{RowsPerSecond: 10}}, 3)
+}
+
+func retrySlowUploads(t *testing.T, token *access.Token, count int) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
 		defer cancel()
 		b := newBodies()
 		var uploads sync.WaitGroup
-		for range 5 {
+		for range count {
 			uploads.Go(func() {
 				err := error(errMadeWay)
 				for ; errors.Is(err, errMadeWay); time.Sleep(time.Second) {
 					c := newCall(ctx)
-					err = receiveLargest(c, b, nil, slowBody{c.ctx, 35_000, time.Second / 2})
+					err = receiveLargest(c, b, token, slowBody{c.ctx, 35_000, time.Second / 2})
 				}
 				if err != nil {
 					t.Error(err)
@@ -154,4 +161,31 @@ func TestBugSlowUploadsThatAreRetriedAllFinish(t *testing.T) {
 		}
 		uploads.Wait()
 	})
+}
+
+// B583. The token has room for one large body at a time.
+func TestBugASlowUploadHoldsUpItsTokensOtherWrites(t *testing.T) {
+	token := &access.Token{Name: "limited", Grants: access.Grants{RowsPerSecond: 10}}
+	for _, slow := range []int{1, 2, 5} {
+		for _, size := range []int{5_000_000, maxBodyBytes} {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				b := newBodies()
+				var uploads sync.WaitGroup
+				for range slow {
+					c := newCall(ctx)
+					uploads.Go(func() { _ = receiveLargest(c, b, token, slowBody{c.ctx, 35_000, time.Second}) })
+				}
+				time.Sleep(time.Second)
+				c := newCall(ctx)
+				if err := receiveAtOnce(c, b, token, size); err != nil || ctx.Err() != nil {
+					t.Errorf("beside %d slow uploads, a body of %d bytes waited for a minute, or got %v", slow, size, err)
+				}
+				c.end()
+				cancel()
+				uploads.Wait()
+				testkit.Equal(t, "the tokens that are remembered", len(b.large.byToken), 0)
+			})
+		}
+	}
 }

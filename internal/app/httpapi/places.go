@@ -77,6 +77,14 @@ func (r *room) takeAmount(c *call, who access.Caller, asLimited *budget.Caller, 
 	return nil
 }
 
+// leaveShare gives back what a call has taken asLimited. It keeps its part of the room itself.
+func (r *room) leaveShare(who access.Caller, asLimited *budget.Caller) {
+	if who.Token != nil {
+		own, _ := r.count(who, 0)
+		own.Release(asLimited)
+	}
+}
+
 func (r *room) shareOf(who access.Caller) int64 {
 	if who.Token.Limited() {
 		return r.ofLimitedToken
