@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/gateway/bridge/kafka"
 )
@@ -30,6 +31,13 @@ func (k *kafkaBroker) committed(group string) (sum int) {
 	offsets, _ := kadm.NewClient(k.client).FetchOffsets(k.Context(), group)
 	offsets.Each(func(o kadm.OffsetResponse) { sum += max(int(o.At), 0) })
 	return sum
+}
+
+// inherit commits an offset as 0.1.0 did, and returns the command of a bridge that finds it.
+func (k *kafkaBroker) inherit(group string, offset int64) (command string) {
+	old := kadm.Offsets{"fleet": {0: {Topic: "fleet", At: offset, LeaderEpoch: -1, Metadata: "tern-8d1f6c0e-52b7-4a39-9c11-07e5b2a4d6f3"}}}
+	k.until("the offset is committed", func() bool { return kadm.NewClient(k.client).CommitAllOffsets(k.Context(), group, old) == nil })
+	return k.command() + " --timeout 2m --group " + group
 }
 
 func (k *kafkaBroker) remakeTopic() {
@@ -190,11 +198,7 @@ func TestBugToSkipALargeBatchSkipsNothingElse(t *testing.T) {
 func TestBugAnOffsetThatNamesNoTopicCountsOnlyIfTheTableBearsItOut(t *testing.T) {
 	t.Parallel()
 	kafka, r := startKafka(t, kafkaOptions{}), newSmallRig(t)
-	inherit := func(group string, offset int64) (command string) {
-		old := kadm.Offsets{"fleet": {0: {Topic: "fleet", At: offset, LeaderEpoch: -1, Metadata: "tern-8d1f6c0e-52b7-4a39-9c11-07e5b2a4d6f3"}}}
-		kafka.until("the offset is committed", func() bool { return kadm.NewClient(kafka.client).CommitAllOffsets(t.Context(), group, old) == nil })
-		return kafka.command() + " --timeout 2m --group " + group
-	}
+	inherit := kafka.inherit
 	r.send(kafka.publish, "a", 3, "draft")
 	r.send(kafka.publish, "a", 3, "a")
 	r.tern("%s", inherit("earlier", 2)).exits(1, "it lacks the message", "--trust-offsets", "a new --group")
@@ -215,4 +219,34 @@ func TestBugAnOffsetThatNamesNoTopicCountsOnlyIfTheTableBearsItOut(t *testing.T)
 	r.tern("%s", command).exits(1, "it lacks the message at fleet/0/000000000003")
 	goesOn(command + " --trust-offsets")
 	testkit.Equal(t, "the rows that were not deleted", r.having("a"), 2)
+}
+
+// B582. The table keeps each device's latest state. The puts stand for another partition's messages.
+func TestBugAnOffsetCountsThoughItsMessagesAreSupersededOrBad(t *testing.T) {
+	t.Parallel()
+	kafka, r := startKafka(t, kafkaOptions{}), newRig(t, local.Options{Servers: 1})
+	r.tern("table create readings r:versions=1").exits(0)
+	const later = "2027-01-08T10:00:00Z"
+	inherit := func(offset int64) string {
+		return strings.Replace(kafka.inherit(rand.Text(), offset), "#{time}", " --time time", 1)
+	}
+	messages := []message{{"a", []byte("ping")}, {"a", fmt.Appendf(nil, `{"device":"a","time":%q,"rare":1}`, nine)}}
+	for i := range 150 {
+		messages = append(messages, reading("a", nine, i))
+	}
+	testkit.Check(t, kafka.publish(t.Context(), append(messages, reading("new", nine, 1))...))
+	refuses := func(offset int64, why string) { r.tern("%s", inherit(offset)).exits(1, why) }
+	goesOn := func(offset int64) {
+		b := r.bridge("%s", inherit(offset))
+		b.until("it writes", func() bool { return b.written() > 0 })
+		b.stop()
+	}
+	refuses(1, "fleet/0/000000000000 is bad, and has no dead letter")
+	r.tern("put readings a r:v=newer --timestamp %s", later).exits(0)
+	refuses(152, "it lacks the message at fleet/0/000000000001") // The last 100 are superseded, and prove nothing.
+	r.tern("put readings a r:rare=newer --timestamp %s", later).exits(0)
+	refuses(152, "has no dead letter")
+	goesOn(0)
+	goesOn(1)
+	goesOn(152)
 }

@@ -52,7 +52,7 @@ type Options struct {
 	// TrustOffsets has offsets believed though nothing says which topic of the name they are for.
 	TrustOffsets bool
 	// CheckStored is [bridge.Bridge.CheckStored].
-	CheckStored func(context.Context, []bridge.Message) error
+	CheckStored func(context.Context, []bridge.Message) (proven bool, _ error)
 
 	TLS                           *tls.Config
 	Username, Password, Mechanism string
