@@ -351,3 +351,18 @@ func TestBugAWiderFilterDoesNotLetAReplayPutBackAReading(t *testing.T) {
 	r.tern(replay + " --overwrite").exits(0)
 	testkit.Equal(t, "the readings after --overwrite", r.having("old"), 1)
 }
+
+// B584. The bad message ends the first bridge before it has acknowledged any. The broker sends 8,192 at once, and the rest after it has answered the subscription.
+func TestBugAFirstSubscriptionThatIsCutOffStillWritesItsRetainedReadings(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	const devices = 8500
+	retain := mosquitto.publisherTo("fleet/", true)
+	testkit.Check(t, retain(t.Context(), message{"first", []byte("bad")}))
+	r.send(retain, "truck", devices, "x")
+	r.tern("%s --max-bad 1", mosquitto.command()).exits(1, "in a row are bad")
+	b := r.bridge("%s", mosquitto.command())
+	b.until("all is settled", func() bool { return b.written() >= devices })
+	testkit.Equal(t, "the readings", r.having("x"), devices)
+	testkit.Equal(t, "the letters", r.letterCount(), 1)
+}

@@ -57,13 +57,20 @@ func (h history) with(s subscription) history {
 }
 
 // hadBefore reports whether a topic was subscribed to before the last subscription that added it to an epoch.
-func (h history) hadBefore(epoch, topic string) bool {
+func (h history) hadBefore(epoch, topic string) bool { return h.firstAdded(epoch, topic) == nil }
+
+// firstAdded returns the filters that the last subscription to add a topic to an epoch has added. It returns nil if an earlier one had the topic.
+func (h history) firstAdded(epoch, topic string) filters {
 	for i, s := range slices.Backward(h) {
-		if s.Epoch == epoch && s.Added.match(topic) {
-			return slices.ContainsFunc(h[:i], func(earlier subscription) bool { return earlier.Filters.match(topic) })
+		if s.Epoch != epoch || !s.Added.match(topic) {
+			continue
 		}
+		if slices.ContainsFunc(h[:i], func(earlier subscription) bool { return earlier.Filters.match(topic) }) {
+			return nil
+		}
+		return s.Added
 	}
-	return true
+	return nil
 }
 
 // learn brings the history up to date with the entries. Each describes its last holder, and is the best guess for a namesake that has no history.

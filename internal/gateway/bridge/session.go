@@ -174,6 +174,13 @@ func (s *Session) hadBefore(m *Message) bool {
 	return m.Delivery.Subscribed != nil && m.Delivery.Subscribed != s.adder || s.history.hadBefore(s.peers.own, m.Topic)
 }
 
+// FirstFilters returns those that were added together with the first to match a topic, or nil if that was not the session's latest for it.
+func (s *Session) FirstFilters(topic string) []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.history.firstAdded(s.peers.own, topic)
+}
+
 // Tenure returns that of the latest connection's messages.
 func (s *Session) Tenure() *Tenure {
 	s.mu.Lock()

@@ -30,7 +30,7 @@ type Delivery struct {
 	PacketID uint16 // Zero at QoS 0, or if the broker gives many messages the same.
 	Resent   bool   // The broker knows that it has sent it before.
 	Resumes  bool   // It is the first on a connection that has resumed a session.
-	// Subscribed is its connection, if the broker had by then answered the subscription on that.
+	// Subscribed is its connection, if the broker had by then answered the subscription on that, and the message may be for that answer.
 	Subscribed Connection
 }
 

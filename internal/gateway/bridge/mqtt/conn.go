@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,17 @@ func (n *numbering) distinct(id uint16) uint16 {
 		return 0
 	}
 	return id
+}
+
+// leftovers are the retained messages of a first subscription that an earlier connection has left with the broker. They go by that subscription's filters.
+type leftovers []string
+
+// include takes each retained message of a connection. One that is resent shows that the broker has kept its subscription, and so will not answer that again.
+func (l *leftovers) include(firstFilters []string, resent bool) bool {
+	if resent {
+		*l = firstFilters
+	}
+	return firstFilters != nil && slices.Equal(firstFilters, *l)
 }
 
 func (c *conn) keepPinging(ctx context.Context) {
@@ -261,6 +273,7 @@ func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 	var acks []byte
 	var subscribed bridge.Connection
 	var tenure *bridge.Tenure
+	var rest leftovers
 	if s.Session != nil {
 		tenure = s.Tenure()
 	}
@@ -276,6 +289,9 @@ func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 			s.noteSubscribed() // Those that were queued come before the answer to the subscription.
 			m := bridge.Message{Topic: p.Topic, Value: p.Payload, Retained: p.Retain, Filtered: true, Tenure: tenure}
 			m.Delivery = bridge.Delivery{PacketID: c.numbers.distinct(p.PacketID), Resent: p.Duplicate, Resumes: resumed, Subscribed: subscribed}
+			if p.Retain && s.Session != nil && rest.include(s.FirstFilters(p.Topic), p.Duplicate) {
+				m.Delivery.Subscribed = nil
+			}
 			messages, size, resumed = append(messages, m), size+len(p.Payload), false
 			if p.QoS == 1 {
 				acks = binary.BigEndian.AppendUint16(append(acks, packets.PUBACK<<4, 2), p.PacketID)
