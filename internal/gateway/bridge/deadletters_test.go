@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,5 +64,15 @@ func TestBugABridgeThatIsStoppedAtOnceSkipsTheCheckOfCase(t *testing.T) {
 	err = b.settle(t.Context(), decoded, func(context.Context, round) error { return errors.New("it is written") })
 	if !errors.Is(err, errStopped) {
 		t.Errorf("a message that was not compared: %v", err)
+	}
+}
+
+// B594.
+func TestBugTheWarningOfRulesPrintsStructs(t *testing.T) {
+	var log strings.Builder
+	b := &Bridge{Options: Options{Log: slog.New(slog.NewTextHandler(&log, nil))}}
+	b.warnOfRules(tern.Rule{MaxVersions: 1}, tern.Rule{MaxAge: time.Hour})
+	if !strings.HasSuffix(log.String(), " letters_age=none readings_age=1h0m0s\n") {
+		t.Error(log.String())
 	}
 }

@@ -47,10 +47,17 @@ func ruleOf(table tern.Schema, family string) tern.Rule {
 	return tern.Rule{}
 }
 
+func ageLimitOf(r tern.Rule) string {
+	if life := lifeOf(r); life != forever {
+		return life.String()
+	}
+	return "none"
+}
+
 func (b *Bridge) warnOfRules(letters, readings tern.Rule) {
 	if lifeOf(letters) != lifeOf(readings) {
 		b.Log.Warn("dead letters do not expire as the readings do: 'tern table alter' changes their rule",
-			"table", b.DeadLetters, "letters", letters, "readings", readings)
+			"table", b.DeadLetters, "letters_age", ageLimitOf(letters), "readings_age", ageLimitOf(readings))
 	}
 }
 
