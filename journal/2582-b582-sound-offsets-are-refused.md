@@ -6,16 +6,19 @@ An independent test of the gateways' fixes upgraded a bridge that had written al
 
 ## Cause
 
-By reading, the check that fixed B425 allows neither for superseded readings nor for letters. It stays, since B425 lost messages.
+The check that fixed B425 allowed neither for superseded readings nor for letters. It also took any failure of the broker for a verdict on the offset.
 
 ## Fix
 
-None has been tried.
+A cell that newer versions have pushed out counts neither for nor against the offset. A bad message's letter counts for it, since its key names the message's place and content.
+To let superseded messages count for it would bring B425 back: a new topic's last 100 may be superseded, and an earlier one not. So if they prove nothing, the whole partition up to the offset is compared, column by column.
+A failure of the broker that may pass makes the bridge join its group again.
 
 ## Test
 
-None yet.
+`ingest.TestBugAnOffsetCountsThoughItsMessagesAreSupersededOrBad` and `kafka.TestBugABrokersFailureSaysNothingAgainstAnOffset`.
 
 ## Cost
 
-None.
+Such a partition is read once more at the first start, and its bridge writes nothing meanwhile. That was not timed.
+`--trust-offsets` is still needed if the table has another value at a message's very time, or if the only evidence was a letter that has been deleted.

@@ -6,16 +6,16 @@ An independent test of the gateways' fixes sent 5 MB at 1 kB/s under a limited t
 
 ## Cause
 
-By reading, since the last change for B472 the slow upload has no deadline, and holds the token's only place for a large body.
+Since the last change for B472 one slow upload has no deadline. A token with a limit has one place for a body of over 2 MiB, and that upload kept it.
 
 ## Fix
 
-None has been tried.
+The spared upload gives its token's place back, and keeps only its part of the node's room. A deadline would let retried uploads evict each other again, as in B472.
 
 ## Test
 
-None yet.
+`httpapi.TestBugASlowUploadHoldsUpItsTokensOtherWrites`. `TestALimitedTokensSlowUploadsThatAreRetriedAllFinish` guards B472 for such a token.
 
 ## Cost
 
-None.
+One limited token can hold two bodies of 16 MiB, which is all the room for such tokens. The second must keep the least pace while others wait.

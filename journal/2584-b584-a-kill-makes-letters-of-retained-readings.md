@@ -6,16 +6,17 @@ An independent test of the gateways' fixes killed a bridge in its first subscrip
 
 ## Cause
 
-The bridge cannot tell them from readings that it wrote and a user deleted: see B478.
+Since B478, a retained message that follows the answer to an old subscription is only compared, as the broker may have lost that and be sending all again.
+But the broker sends 8,192 messages at once, so the rest of a queue from the first connection follows that answer too.
 
 ## Fix
 
-None has been tried.
+A retained message that is marked as resent shows that the broker has kept its subscription. The other retained messages of that subscription, on that connection, are written. Those of any other are still only compared.
 
 ## Test
 
-None yet.
+`ingest.TestBugAFirstSubscriptionThatIsCutOffStillWritesItsRetainedReadings` and `mqtt.TestOnlyAResentMessagesSubscriptionHasLeftovers`.
 
 ## Cost
 
-None.
+They still become letters if the broker resends none of them, as when the bridge had not reached them behind a backlog. A killed broker's old queue of retained messages is guarded by the trail alone, like any other (B427).
