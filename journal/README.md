@@ -1002,3 +1002,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2590](2590-b590-a-lost-ticket-fails-later-writes.md) B590: a drop's lost ticket failed its client's later writes
 - [2591](2591-b591-a-renamed-host-needs-a-name.md) B591: a storage node on a renamed host needs `--name`
 - [2592](2592-b592-a-file-with-anothers-bytes.md) B592: a sorted file with another's bytes is read
+- [2594](2594-b594-a-warning-printed-structs.md) B594: a bridge's warning printed Go structs
+- [2595](2595-b595-each-resume-allowed-an-alteration.md) B595: each resume of an import allowed one more alteration
+- [2596](2596-b596-a-resume-in-another-cluster.md) B596: an import resumed in another cluster
+- [2597](2597-b597-only-the-number-of-bad-lines.md) B597: a resumed import compared only the number of bad lines
+- [2598](2598-b598-progress-with-no-bytes.md) B598: a progress file with cells and no bytes was believed

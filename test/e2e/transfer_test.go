@@ -33,6 +33,9 @@ func TestImportAndExportResume(t *testing.T) {
 		return strings.Contains(string(saved), `"crc"`)
 	})
 	killed.Kill()
+	if saved, _ := os.ReadFile(progress); !strings.Contains(string(saved), `"cluster":"`) { // B596.
+		t.Errorf("the progress names no cluster: %s", saved)
+	}
 	c.run("delete t 00000") // If it comes back, the import has started again.
 
 	must(t, os.Remove(source))

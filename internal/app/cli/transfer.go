@@ -111,7 +111,9 @@ ends in the middle of a line, which is not written.`,
 			im.Escapes = transfer.Escaped
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			im.Client = c
+			if err := im.Use(ctx, c); err != nil {
+				return err
+			}
 			return runImport(ctx, im, args[1], flags.dryRun, out)
 		}, errors.Join(jobErr, err, mappingErr)
 	})
@@ -215,7 +217,9 @@ Until it is whole, the file is called FILE.partial.`,
 			jobErr = errors.New("an export to the standard output cannot be resumed: name a file")
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			job.Client = c
+			if err := job.Use(ctx, c); err != nil {
+				return err
+			}
 			return runExport(ctx, &transfer.Export{Job: job, Rows: rows, Workers: max(1, int(*workers))}, args[1], out)
 		}, errors.Join(jobErr, err)
 	})

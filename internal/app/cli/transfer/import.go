@@ -3,8 +3,10 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"sync/atomic"
 	"time"
@@ -69,8 +71,9 @@ type Import struct {
 	// Repeats is set when Run returns nil. It is of all the runs.
 	Repeats Repeats
 
-	clock clusterClock
-	noted bool // OnNote has had a note of the mapping.
+	clock  clusterClock
+	noted  bool   // OnNote has had a note of the mapping.
+	badCRC uint32 // Of the numbers of BadLines.
 
 	isOwnParquet bool // An export has written the file.
 }
@@ -208,12 +211,18 @@ func (im *Import) checkDrops(ctx context.Context, earlier *checkpoint) error {
 		return nil
 	}
 	drops, err := im.Client.DropMark(ctx, im.Table)
-	if err == nil && earlier.Bytes > 0 && !im.Force && !drops.Spares(earlier.Drops) {
+	if err != nil {
+		return err
+	}
+	spared := drops.Spares(earlier.Drops)
+	if earlier.Bytes > 0 && !spared && !im.Force {
 		return fmt.Errorf("table %s may have lost what the earlier run wrote, since it has had rows dropped, a family made anew, or two alterations. "+
 			"To write only the remaining lines, add --force; to start afresh, delete %s", im.Table, im.ProgressFile)
 	}
-	earlier.Drops = drops
-	return err
+	if earlier.Bytes == 0 || !spared || earlier.Drops.Version == 0 { // Otherwise each run would allow one more alteration.
+		earlier.Drops = drops
+	}
+	return nil
 }
 
 // watchRetries returns a context under which OnPushback is called, and the last failure that was retried is kept.
@@ -354,7 +363,7 @@ func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, bl
 
 var (
 	errChanged     = errors.New("the input is not what the earlier run read: give the same, or delete the progress file to start afresh")
-	errMended      = errors.New("the earlier run left out some lines that the table would take now")
+	errMended      = errors.New("the earlier run left out other lines than the table refuses now")
 	errInterrupted = errors.New("the import stopped before the end of its input")
 	errAllBad      = errors.New("all lines so far are bad, so nothing was imported: mend the flags or, to go on regardless, give --max-bad 0")
 	errUnwritten   = errors.New("some lines that had been read were still not written")
@@ -432,20 +441,23 @@ func (r *course) take(ctx context.Context, c *chunk) error {
 	}
 	r.now.Expired = r.Expired.Add(expired)
 	r.now.Bytes, r.now.CRC, r.now.Cells, r.now.BadLines = c.bytes, c.crc, r.Cells.Add(cells), r.BadLines.Load()
+	r.now.BadCRC = r.badCRC
 	r.hold(c)
 	return nil
 }
 
-// recount fails if some lines that the earlier run left out are good now, since they would pass for written.
+// recount fails if some lines that the earlier run left out may be good now, since they would pass for written.
 func (r *course) recount() error {
-	mended := r.earlier.BadLines - r.BadLines.Load()
-	if mended > 0 && !r.Force {
-		return fmt.Errorf("%w: there are %d up to line %d. To start afresh, delete %s; to go on without them, add --force",
-			errMended, mended, r.lines, r.ProgressFile)
-	} else if mended > 0 {
-		r.BadLines.Add(mended)
-		r.OnBad(1, r.lines, errMended)
+	fewer := r.earlier.BadLines - r.BadLines.Load()
+	if fewer <= 0 && (r.earlier.BadCRC == 0 || r.earlier.BadCRC == r.badCRC) {
+		return nil
 	}
+	if !r.Force {
+		return fmt.Errorf("%w: up to line %d it left out %d, and now %d are bad. To start afresh, delete %s; to go on without them, add --force",
+			errMended, r.lines, r.earlier.BadLines, r.BadLines.Load(), r.ProgressFile)
+	}
+	r.BadLines.Add(max(fewer, 0))
+	r.OnBad(1, r.lines, errMended)
 	return nil
 }
 
@@ -477,11 +489,11 @@ func (im *Import) report(c *chunk, anyGood bool) error {
 			continue
 		}
 		last := l.last
-		im.BadLines.Add(l.last - l.first + 1)
+		im.countBad(l)
 		for errors.Is(l.why, errUnderOtherHeader) && i+1 < len(c.records) && errors.Is(c.records[i+1].why, errUnderOtherHeader) {
 			i++
 			last = c.records[i].last
-			im.BadLines.Add(last - c.records[i].first + 1)
+			im.countBad(&c.records[i])
 		}
 		im.OnBad(l.first, last, l.why)
 		if r := im.Readings; !anyGood && r != nil && r.MaxBad > 0 && im.BadLines.Load() >= r.MaxBad {
@@ -490,4 +502,9 @@ func (im *Import) report(c *chunk, anyGood bool) error {
 	}
 	im.Bytes.Store(c.bytes)
 	return nil
+}
+
+func (im *Import) countBad(l *line) {
+	im.BadLines.Add(l.last - l.first + 1)
+	im.badCRC = crc32.Update(im.badCRC, crc32.IEEETable, binary.BigEndian.AppendUint64(nil, uint64(l.first)))
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -216,4 +217,72 @@ func TestBugAResumedImportForgetsNoLineThatWasLeftOut(t *testing.T) {
 	testkit.Check(t, err)
 	testkit.Equal(t, "the bad lines", forced.BadLines.Load(), 1)
 	testkit.Equal(t, "the cells", len(r.cells("t")), 2)
+}
+
+// importAndBreakOff runs an import whose last line has no end, so that it leaves its progress. It returns any other failure.
+func (r rig) importAndBreakOff(job Job, force bool, lines string) error {
+	im := &Import{Job: job, Pipe: true, Force: force, OnBad: func(_, _ int64, _ error) {}}
+	err := im.Run(r.Context(), strings.NewReader(cellHeader+"\n"+lines+"z,f,v,1,1"))
+	if errors.Is(err, errNoLineEnd) {
+		return nil
+	}
+	return fmt.Errorf("it did not break off: %w", err)
+}
+
+func requireRefusal(t *testing.T, err error, phrase string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), phrase) {
+		t.Errorf("got %v, want %q", err, phrase)
+	}
+}
+
+// B595.
+func TestBugEachResumeOfAnImportAllowsOneMoreAlteration(t *testing.T) {
+	r := newRig(t)
+	for i, changes := range [][2]tern.Change{
+		{tern.SetRule("g", tern.Rule{MaxVersions: 1}), tern.SetRule("g", tern.Rule{})},
+		{tern.DropFamily("g"), tern.AddFamily("g", tern.Rule{})},
+	} {
+		const lines = "a,g,v,1,1\n"
+		job := r.job(fmt.Sprint("t", i), CSV)
+		for _, change := range changes {
+			testkit.Check(t, r.importAndBreakOff(job, false, lines))
+			testkit.Check(t, r.client.AlterTable(t.Context(), job.Table, change))
+			job.Resume = true
+		}
+		requireRefusal(t, r.importAndBreakOff(job, false, lines), "may have lost what the earlier run wrote")
+		testkit.Check(t, r.importAndBreakOff(job, true, lines))
+		testkit.Check(t, r.importAndBreakOff(job, false, lines))
+	}
+}
+
+// B596 and B598.
+func TestBugProgressOfAnotherClusterOrWithNoBytesIsBelieved(t *testing.T) {
+	r := newRig(t)
+	job, lines := r.job("t", CSV), "a,f,v,1,1\n"
+	job.cluster = "first"
+	testkit.Check(t, r.importAndBreakOff(job, false, lines))
+	saved, err := os.ReadFile(job.ProgressFile)
+	testkit.Check(t, err)
+	job.Resume = true
+	resume := func(old, changed string) error {
+		testkit.Check(t, os.WriteFile(job.ProgressFile, regexp.MustCompile(old).ReplaceAll(saved, []byte(changed)), 0o600))
+		return r.importAndBreakOff(job, false, lines)
+	}
+	requireRefusal(t, resume(job.cluster, "other"), "it is of another cluster")
+	requireRefusal(t, resume(`"bytes":\d+`, `"bytes":null`), "it is damaged")
+	requireRefusal(t, resume(`"bytes":`, `"bytes":-`), "it is damaged")
+	testkit.Check(t, resume(`"cluster":"[^"]*",`, "")) // As 0.1.0 wrote it.
+}
+
+// B597. One alteration mends a line, and spoils another.
+func TestBugAResumedImportComparesOnlyTheNumberOfBadLines(t *testing.T) {
+	r := newRig(t)
+	job, lines := r.job("t", CSV), "a,f,v,1,1\na,alerts,v,1,1\na,g,v,1,1\n"
+	testkit.Check(t, r.importAndBreakOff(job, false, lines))
+	job.Resume = true
+	testkit.Check(t, r.importAndBreakOff(job, false, lines))
+	testkit.Check(t, r.client.AlterTable(t.Context(), "t", tern.AddFamily("alerts", tern.Rule{}), tern.DropFamily("g")))
+	requireRefusal(t, r.importAndBreakOff(job, false, lines), errMended.Error())
+	testkit.Check(t, r.importAndBreakOff(job, true, lines))
 }

@@ -50,6 +50,16 @@ type Job struct {
 	ProgressFile string
 	// Resume goes on from the progress file.
 	Resume bool
+
+	cluster string // Its ID.
+}
+
+// Use gives the job its client, and ties its progress to that cluster.
+func (j *Job) Use(ctx context.Context, c *tern.Client) (err error) {
+	if j.Client = c; j.ProgressFile != "" {
+		j.cluster, err = c.ClusterID(ctx)
+	}
+	return err
 }
 
 // checkpoint is the content of a progress file. All that it counts is durable.
@@ -57,6 +67,7 @@ type checkpoint struct {
 	Version int    `json:"version"`
 	Job     string `json:"job"`               // What must be the same in the run that resumes.
 	TableID uint64 `json:"table_id,omitzero"` // The same, if it is there.
+	Cluster string `json:"cluster,omitzero"`  // So is this. Tables of two clusters can have one ID.
 	Bytes   int64  `json:"bytes"`             // Of text read or written.
 	CRC     uint32 `json:"crc,omitzero"`      // Of those bytes.
 	Cells   int64  `json:"cells"`
@@ -64,6 +75,7 @@ type checkpoint struct {
 	// Of an import.
 	Drops     tern.DropMark  `json:"drops,omitzero"` // From before the first write.
 	BadLines  int64          `json:"bad_lines,omitzero"`
+	BadCRC    uint32         `json:"bad_crc,omitzero"`   // Of those lines' numbers.
 	Expired   int64          `json:"expired,omitzero"`   // Of Cells.
 	Timestamp tern.Timestamp `json:"timestamp,omitzero"` // For cells that have none.
 	Stamps    []stamp        `json:"stamps,omitempty"`   // In its place, for the lines of a stream after Bytes that may have been written.
@@ -78,7 +90,7 @@ var parquetExport = regexp.MustCompile(`^export .* as parquet$`)
 
 // load returns where an earlier run left off, or else fresh.
 func (j *Job) load(ctx context.Context, fresh checkpoint) (_ checkpoint, err error) {
-	fresh.Version = checkpointVersion
+	fresh.Version, fresh.Cluster = checkpointVersion, j.cluster
 	if fresh.TableID, err = j.Client.TableID(ctx, j.Table); err != nil {
 		return fresh, err
 	}
@@ -101,6 +113,10 @@ func (j *Job) load(ctx context.Context, fresh checkpoint) (_ checkpoint, err err
 		return fresh, nil
 	case saved.Job != fresh.Job:
 		err = fmt.Errorf("it is of another job (%s)", showJob(saved.Job))
+	case saved.Bytes < 0 || saved.Bytes == 0 && saved.Cells != 0:
+		err = fmt.Errorf("it is damaged: it counts %d cells in %d bytes", saved.Cells, saved.Bytes)
+	case saved.Cluster != "" && saved.Cluster != fresh.Cluster:
+		err = errors.New("it is of another cluster")
 	case saved.TableID != 0 && saved.TableID != fresh.TableID:
 		err = fmt.Errorf("it is of an earlier table named %s", j.Table)
 	case !j.Resume:
@@ -109,7 +125,7 @@ func (j *Job) load(ctx context.Context, fresh checkpoint) (_ checkpoint, err err
 	if err != nil {
 		return fresh, fmt.Errorf("%s: %w; to start afresh, delete that file", j.ProgressFile, err)
 	}
-	saved.TableID = fresh.TableID
+	saved.TableID, saved.Cluster = fresh.TableID, fresh.Cluster
 	return saved, nil
 }
 
