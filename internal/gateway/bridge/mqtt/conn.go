@@ -289,7 +289,7 @@ func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 			s.noteSubscribed() // Those that were queued come before the answer to the subscription.
 			m := bridge.Message{Topic: p.Topic, Value: p.Payload, Retained: p.Retain, Filtered: true, Tenure: tenure}
 			m.Delivery = bridge.Delivery{PacketID: c.numbers.distinct(p.PacketID), Resent: p.Duplicate, Resumes: resumed, Subscribed: subscribed}
-			if p.Retain && s.Session != nil && rest.include(s.FirstFilters(p.Topic), p.Duplicate) {
+			if s.isLeftover(p, &rest) {
 				m.Delivery.Subscribed = nil
 			}
 			messages, size, resumed = append(messages, m), size+len(p.Payload), false
@@ -328,6 +328,10 @@ func (s *Source) read(ctx context.Context, c *conn, resumed bool) error {
 			time.Sleep(gatherFor)
 		}
 	}
+}
+
+func (s *Source) isLeftover(p *packets.Publish, rest *leftovers) bool {
+	return p.Retain && s.Session != nil && rest.include(s.FirstFilters(p.Topic), p.Duplicate)
 }
 
 func (s *Source) noteSubscribed() {
