@@ -59,6 +59,7 @@ type judge struct {
 	ignored   int64 // How far they are from it, if that is too far to follow.
 	weighed   int64 // The run count at the last readings, or zero.
 	checked   int64 // That at which they began. This leader may have been paused since, together with a server.
+	lead      int64 // The run count less the uptime, after them.
 
 	// heard is clock.Record.Heard for each server that is not fenced, and slips its last clock.Standing.Slipped.
 	heard, slips map[ids.Incarnation]int64
@@ -139,6 +140,10 @@ func (j *judge) weigh(round round) {
 	}
 	j.hear(round, first, waited)
 
+	var paused int64 // For how long this leader may have been, since the last readings.
+	if !first && !waited {
+		paused = max(j.run-j.uptime-j.lead, 0)
+	}
 	waited = j.Gap && (first || waited)
 	if j.waitUntil = 0; waited && !v.quorum {
 		j.waitUntil = max(j.began+votesWait, j.run+v.ntpLeft)
@@ -148,8 +153,8 @@ func (j *judge) weigh(round round) {
 	} else if v.quorum || !first {
 		j.Differs, j.ignored = 0, 0
 	}
-	j.recordWitnesses(readings)
-	j.weighed, j.checked = j.run, j.runWhenAsked(readings[0])
+	j.recordWitnesses(readings, paused)
+	j.weighed, j.checked, j.lead = j.run, j.runWhenAsked(readings[0]), j.run-j.uptime
 }
 
 // dropWitnessesAheadOfServers is for a record in which servers from before cluster version 5 have vouched for one another. They may all have been
@@ -228,11 +233,14 @@ func (j *judge) witnessedBy(r reading) int64 {
 
 // recordWitnesses replaces the maps, which a publication may be reading. It keeps a silent witness only while timestamps wait:
 // the time that one proves later may have passed before the cells that were stamped meanwhile, and must not add to their age.
-func (j *judge) recordWitnesses(readings []reading) {
+//
+// A reading may be from before a pause of this leader. Its witness is not credited with that pause, or it would prove it a second time.
+func (j *judge) recordWitnesses(readings []reading, paused int64) {
 	next, servers, hosts := map[string]int64{}, map[string][]ids.Incarnation{}, map[string]bool{}
 	enlist := func(r reading) {
 		if _, listed := next[r.boot()]; r.heard && !listed && len(next) < maxWitnesses {
-			next[r.boot()] = j.runWhenAsked(r) - r.Uptime.Elapsed.Microseconds()
+			lead := j.runWhenAsked(r) - r.Uptime.Elapsed.Microseconds()
+			next[r.boot()] = min(lead, max(lead-paused, j.Witnesses[r.boot()]))
 		}
 	}
 	for _, r := range readings {
