@@ -396,18 +396,18 @@ func TestBugAPauseBetweenTwoReadingsIsCountedTwice(t *testing.T) {
 	r.offsets[1] = day
 	r.pass(1)
 	run, paused := r.run, r.uptime
-	for i := range time.Duration(4) {
-		r.uptime = paused + i*time.Second
+	for i := range int64(4) {
+		r.uptime = paused + time.Duration(i)*time.Second
 		r.advance(r.uptime)
 		readings := r.readings()
 		for m := range readings {
-			if readings[m].Wall += (i * time.Second).Microseconds(); m > 0 && (i > 0 || m != 2) { // The third is first read before the leader is paused.
+			if readings[m].Wall += i * second; m > 0 && (i > 0 || m != 2) { // The third is first read before the leader is paused.
 				readings[m].Wall += pause.Microseconds()
 				readings[m].Uptime.Elapsed += pause
 			}
 		}
 		r.weigh(round{readings: readings})
-		if gain := r.run - run - (i * time.Second).Microseconds(); abs(gain-pause.Microseconds()) > second/100 {
+		if gain := r.run - run - i*second; abs(gain-pause.Microseconds()) > second/100 {
 			t.Fatalf("by round %d, the run count has gained %d microseconds from a pause of %v", i, gain, pause)
 		}
 	}
