@@ -14,7 +14,10 @@ None is possible. A bridge writes a message, a user deletes the row, and the sta
 In another the first was from before the standby's session, the device has sent it again, and it must be. Both bridges get the same packets in both.
 The other bridge gets the new message too, and writes it when it returns.
 A letter could be left for each note from a backlog that may be older than the standby. That has not been tried: MQTT marks no end of a backlog, so under steady load every note would be one.
-A letter for every skipped message that the table lacks would close the gap. But a token that may only write cannot tell, and each reading that is deleted ahead of a standby would live on as a letter.
+
+A letter for every skipped message that the table lacks was tried, by comparing in `keepDoubtful`. The test below then passed, and `TestBugAStandbyWritesNoDraftWhoseCorrectionIsLateOrLost` failed: a reading that a user had deleted ahead of the standby stayed as a letter.
+That needs no fault and no equal message, and a table of letters may have no age limit. It would also take a read for each skipped message, and leave a letter of each if the token may only write, or of each superseded one if the family keeps one version.
+So it was taken out: it makes a common leak of a rare skip, which the other bridge mends. To compare only a session's first messages would pass the test and leave the bug.
 
 ## Test
 
