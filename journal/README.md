@@ -1008,3 +1008,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2597](2597-b597-only-the-number-of-bad-lines.md) B597: a resumed import compared only the number of bad lines
 - [2598](2598-b598-progress-with-no-bytes.md) B598: a progress file with cells and no bytes was believed
 - [2600](2600-b600-a-leaders-pause-was-counted-twice.md) B600: a leader's pause was counted twice, and cells expired early
+- [2601](2601-b601-a-damaged-gzip-file-stored-false-rows.md) B601: a damaged compressed file stored false rows

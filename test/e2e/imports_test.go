@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"bytes"
+	"compress/gzip"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -49,4 +52,24 @@ func TestBugATokenThatMayOnlyWriteDeletesInAClusterOfVersion5(t *testing.T) {
 	c.tern("get", "t", "a").fails()
 	start(t, t.TempDir(), nil, earlier, "--cluster", c.file(), "table", "alter", "t", "--protected").succeeds() // This program would refuse.
 	c.tern("delete", "t", "a", "--token-file", token).fails("protected")
+}
+
+// B601. The text is stored in the file as it is, so only the checksum shows the changed digit.
+func TestBugADamagedCompressedFileStoresFalseRows(t *testing.T) {
+	t.Parallel()
+	c := up(t, t.TempDir())
+	c.run("table create t f")
+	var sound bytes.Buffer
+	packer, err := gzip.NewWriterLevel(&sound, gzip.NoCompression)
+	must(t, err)
+	_, err = packer.Write([]byte("key,f:v\ntruck-1,1\n"))
+	must(t, errors.Join(err, packer.Close()))
+	path := filepath.Join(t.TempDir(), "in.csv.gz")
+	must(t, os.WriteFile(path, bytes.Replace(sound.Bytes(), []byte("truck-1"), []byte("truck-5"), 1), 0o600))
+	c.tern("import", "t", path).fails("is damaged", "has written nothing")
+	must(t, os.WriteFile(path, sound.Bytes(), 0o600))
+	c.run("import t %s", path)
+	if rows := c.run("scan t"); !strings.Contains(rows, "truck-1") || strings.Contains(rows, "truck-5") {
+		t.Errorf("the table has:\n%s", rows)
+	}
 }

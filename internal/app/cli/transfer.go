@@ -142,6 +142,9 @@ func runImport(ctx context.Context, im *transfer.Import, path string, dryRun boo
 	err = progress.ShowBelow(os.Stderr, "import", func() (float64, string) {
 		return done(), count(int(im.Cells.Load()), "cell") + " from " + size(im.Bytes.Load())
 	}, func(above io.Writer) error {
+		if err := transfer.Verify(ctx, file); err != nil {
+			return err
+		}
 		complainTo(above, im, file.Name())
 		return im.Run(ctx, in)
 	})

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"compress/bzip2"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -62,6 +63,22 @@ func (im *Import) Open(file *os.File) (text io.ReadCloser, done func() float64, 
 		}
 		return float64(read.Load()) / float64(size)
 	}, err
+}
+
+// Verify reads a compressed file through, unless it is a pipe. Damage gives false text long before a checksum shows it.
+func Verify(ctx context.Context, file *os.File) error {
+	info, err := file.Stat()
+	_, ending := CutCompression(file.Name())
+	if err != nil || ending == "" || !info.Mode().IsRegular() {
+		return err
+	}
+	text := decompress(io.NewSectionReader(file, 0, info.Size()), ending)
+	defer context.AfterFunc(ctx, func() { _ = text.Close() })()
+	_, err = io.Copy(io.Discard, text)
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return fmt.Errorf("%s: %w. This run has written nothing", file.Name(), err)
+	}
+	return nil
 }
 
 // signatures begin the files that are no text, and that an import may get under a text's name.
