@@ -174,7 +174,8 @@ func TestBugASlowUploadHoldsUpItsTokensOtherWrites(t *testing.T) {
 				var uploads sync.WaitGroup
 				for range slow {
 					c := newCall(ctx)
-					uploads.Go(func() { _ = receiveLargest(c, b, token, slowBody{c.ctx, 35_000, time.Second}) })
+					body := io.MultiReader(strings.NewReader(strings.Repeat("v", 2*smallBytes)), slowBody{c.ctx, 500, time.Second / 2})
+					uploads.Go(func() { _ = receiveLargest(c, b, token, body) })
 				}
 				time.Sleep(time.Second)
 				c := newCall(ctx)
