@@ -265,7 +265,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B422](2422-b422-a-master-could-not-rejoin-from-a-mount-point.md) | A master whose `etcd` folder was a mount point could not rejoin. | fixed |
 | [B423](2423-b423-a-bucket-that-limits-requests.md) | A bucket that limits the size of requests was adopted. | fixed |
 | [B424](2424-b424-a-master-was-removed-unasked.md) | `remove-master` did not ask whether nodes knew another master. | fixed |
-| [B425](2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | fixed; B582 is its cost |
+| [B425](2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | fixed |
 | [B426](2426-b426-an-equal-message-is-passed-over.md) | A new MQTT message that equals a written one is passed over. | open, given up |
 | [B427](2427-b427-a-queue-older-than-the-trail.md) | A queue that is older than the trail undoes corrections. | open |
 | [B428](2428-b428-moves-fill-the-record-of-the-time.md) | Moves fill the record of the time. | fixed, but for B572 |
@@ -312,13 +312,13 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B469](2469-b469-a-slow-leader-stalled-reads.md) | A slow leader stalled reads of expiring cells. | fixed, but for B568 |
 | [B470](2470-b470-a-slow-leader-recovered-late.md) | A slow leader recovered late. | fixed |
 | [B471](2471-b471-claims-lock-each-other-out.md) | Two tokens kept each other from large rows for ever. | fixed |
-| [B472](2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | fixed; B583 is its cost |
+| [B472](2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | fixed |
 | [B473](2473-b473-a-limited-token-evicts-itself.md) | A token with a limit evicted its own HTTP writes. | fixed |
 | [B474](2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | fixed; B511 is its cost |
 | [B475](2475-b475-unmarked-additions.md) | An addition that an older Go client retries counts twice. | open |
 | [B476](2476-b476-idle-connections-cut-uploads.md) | Idle connections cut steady uploads. | fixed |
 | [B477](2477-b477-skipping-a-batch-skips-more.md) | To skip a large batch skipped earlier messages too. | fixed |
-| [B478](2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | fixed; B584 is its cost |
+| [B478](2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | fixed |
 | [B479](2479-b479-namesakes-at-one-address.md) | Namesakes at one address dropped retained messages. | fixed |
 | [B480](2480-b480-a-standby-misses-its-notes.md) | A standby missed its notes. | fixed |
 | [B481](2481-b481-flapping-link-ends-bridge.md) | A link that kept failing ended a bridge. | fixed |
@@ -399,8 +399,8 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B556](2556-b556-abandoned-orders-queued.md) | Abandoned orders queued for a tablet's lock. | fixed |
 | [B557](2557-b557-declared-lost-while-starting.md) | A storage node was declared lost while it handed in notes. | not shown to be a bug |
 | [B558](2558-b558-a-count-of-many-keys.md) | A count of many single keys timed out on slow storage. | fixed |
-| [B560](2560-b560-a-refused-outside-etcd.md) | No command said that an outside etcd was refused. | fixed, but for B585 |
-| [B561](2561-b561-deleted-bytes-in-shared-files.md) | `tern compact` left deleted bytes in shared files. | fixed, but for B575, B580 and B586 |
+| [B560](2560-b560-a-refused-outside-etcd.md) | No command said that an outside etcd was refused. | fixed |
+| [B561](2561-b561-deleted-bytes-in-shared-files.md) | `tern compact` left deleted bytes in shared files. | fixed, but for B575 |
 | [B562](2562-b562-a-due-cell-is-returned-as-the-quorum-returns.md) | A due cell is returned as etcd's quorum returns. | fixed |
 | [B563](2563-b563-two-changed-tests-were-wrong.md) | Two tests that were changed after they failed had been wrong. | not a bug |
 | [B564](2564-b564-a-stopping-bridge-skipped-the-check-of-case.md) | A bridge that was stopped at once skipped the check of case. | fixed |
@@ -418,15 +418,29 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B576](2576-b576-a-new-standby-skipped-new-messages.md) | A new MQTT standby skipped new messages. | fixed |
 | [B577](2577-b577-earlier-exports-were-refused.md) | Exports of 0.1.0 with Latin-1 or binary values were refused. | fixed |
 | [B579](2579-b579-compact-passed-over-a-changed-tablet.md) | `tern compact` passed over a tablet that had just changed. | fixed |
-| [B580](2580-b580-a-new-leader-forgets-a-compaction.md) | A new leader forgets what `tern compact` had left to erase. | open |
-| [B582](2582-b582-sound-offsets-are-refused.md) | An upgraded Kafka bridge refuses sound offsets. | open |
-| [B583](2583-b583-a-slow-upload-blocks-its-token.md) | One slow upload holds up a limited token's other large writes. | open |
-| [B584](2584-b584-a-kill-makes-letters-of-retained-readings.md) | A kill in a first subscription makes letters of retained readings. | open |
+| [B580](2580-b580-a-new-leader-forgets-a-compaction.md) | A new leader forgets what `tern compact` had left to erase. | fixed |
+| [B582](2582-b582-sound-offsets-are-refused.md) | An upgraded Kafka bridge refuses sound offsets. | fixed |
+| [B583](2583-b583-a-slow-upload-blocks-its-token.md) | One slow upload holds up a limited token's other large writes. | fixed |
+| [B584](2584-b584-a-kill-makes-letters-of-retained-readings.md) | A kill in a first subscription makes letters of retained readings. | fixed |
 | [B578](2578-b578-orders-to-alter-piled-up.md) | Orders to alter a busy tablet piled up. | fixed |
 | [B581](2581-b581-a-queued-split-of-the-catalog.md) | A queued split of the catalog held up commits. | fixed |
-| [B585](2585-b585-a-server-hangs-after-etcd-is-put-right.md) | A server that started on an old outside etcd hangs after it is put right. | open |
-| [B586](2586-b586-a-restored-table-keeps-deleted-bytes.md) | A restored copy of another table keeps deleted bytes. | open |
+| [B585](2585-b585-a-server-hangs-after-etcd-is-put-right.md) | A server that started on an old outside etcd hangs after it is put right. | fixed |
+| [B586](2586-b586-a-restored-table-keeps-deleted-bytes.md) | A restored copy of another table keeps deleted bytes. | fixed |
 | [B587](2587-b587-one-open-share-was-asked-after-seldom.md) | One open share was asked after less and less often. | fixed |
+| [B588](2588-b588-an-accepted-loss-shut-out-a-client.md) | An accepted loss shut out a running client. | fixed |
+| [B589](2589-b589-a-point-with-anothers-bytes.md) | An off-site point with an older one's bytes was restored. | fixed, but for B592 |
+| [B590](2590-b590-a-lost-ticket-fails-later-writes.md) | A drop's lost ticket failed its client's later writes. | fixed |
+| [B591](2591-b591-a-renamed-host-needs-a-name.md) | A storage node on a renamed host needs `--name`. | open |
+| [B592](2592-b592-a-file-with-anothers-bytes.md) | A sorted file with another's bytes is read. | open |
+| [B593](2593-b593-a-pause-was-taken-for-a-stall.md) | A server took its own pause for a stall of etcd. | fixed |
+| [B594](2594-b594-a-warning-printed-structs.md) | A bridge's warning printed Go structs. | fixed |
+| [B595](2595-b595-each-resume-allowed-an-alteration.md) | Each resume of an import allowed one more alteration. | fixed |
+| [B596](2596-b596-a-resume-in-another-cluster.md) | An import resumed in another cluster. | fixed |
+| [B597](2597-b597-only-the-number-of-bad-lines.md) | A resumed import compared only the number of bad lines. | fixed |
+| [B598](2598-b598-progress-with-no-bytes.md) | A progress file with cells and no bytes was believed. | fixed |
+| [B599](2599-b599-the-healthy-drain-had-two-large-files.md) | The healthy drain of the test of alerts had two large files. | fixed |
+| [B600](2600-b600-a-leaders-pause-was-counted-twice.md) | A leader's pause was counted twice, and cells expired early. | fixed |
+| [B601](2601-b601-a-damaged-gzip-file-stored-false-rows.md) | A damaged compressed file stored false rows. | fixed |
 
 ## From the project's own record
 
