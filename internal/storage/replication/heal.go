@@ -68,10 +68,18 @@ func (rm *Manager) startJobs(ctx context.Context, s *usageReport, jobs *sync.Wai
 	}
 	parallel.Each(maxCalls, s.view.Volumes, func(_ int, v files.Volume) {
 		if !rm.begin(v.ID) {
+			if len(s.nodesOf(v)) > len(v.Keepers()) { // Its job may take hours, and readers cannot wait for that.
+				vl := rm.compile(ctx, s, v)
+				rm.recallFormer(ctx, v, vl, vl.subjects(vl.present(), segments[v.ID]))
+			}
 			return
 		}
 		vl := rm.compile(ctx, s, v)
 		subjects := vl.subjects(vl.present(), segments[v.ID])
+		if rm.recallFormer(ctx, v, vl, subjects) {
+			rm.end(v.ID)
+			return
+		}
 		vl.lacksOpen = rm.refillOpenSegments(ctx, v, subjects)
 		j := rm.plan(vl, v, subjects)
 		jobs.Go(func() {

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/storage/storerpc"
+	"github.com/terntables/tern/test/sim/world"
+)
+
+// drainAllStores has new nodes take over from all the old ones. Until resume is called, each repair fails, or hangs.
+func (st *stage) drainAllStores(hang bool) (old []*node, resume func()) {
+	for i := range 8 { // So that there are files in several volumes.
+		st.put(fmt.Sprint(i), "kept")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+	}
+	restart := st.owner.kill() // So that no cache has the rows.
+	st.awaitWorkers()
+	restart()
+	st.awaitRepair()
+	held, release := context.WithCancel(st.ctx)
+	resume = all(release, st.Intercept(func(s world.Step) world.Fate {
+		if s.What != string(storerpc.Mend) {
+			return world.Proceed
+		}
+		if hang {
+			<-held.Done()
+		}
+		return world.Lose
+	}))
+	old = slices.Clone(st.stores)
+	st.stores = append(st.stores, st.addNodes("added", 4, old[0].run)...)
+	for _, n := range old {
+		st.eventually(serviceLimit, func(ctx context.Context) error {
+			_, err := st.admin.Drain(ctx, n.Name)
+			return err
+		})
+	}
+	time.Sleep(5 * time.Second)
+	return old, resume
+}
+
+// B602.
+func TestBugAnOutageOfDrainingNodesHidesTheirCopies(t *testing.T) {
+	for name, outage := range map[string]func(old []*node) (end func()){
+		"all at once": func(old []*node) func() {
+			restart := all(old[0].kill(), old[1].kill(), old[2].kill())
+			time.Sleep(25 * time.Second)
+			restart()
+			return func() {}
+		},
+		"in turn": func(old []*node) func() {
+			for _, n := range old[1:] {
+				restart := n.kill()
+				time.Sleep(10 * time.Second)
+				restart()
+				time.Sleep(10 * time.Second)
+			}
+			return old[0].kill()
+		},
+	} {
+		for repairs, hang := range map[string]bool{"repairs fail": false, "repairs hang": true} {
+			t.Run(name+", "+repairs, func(t *testing.T) {
+				onStage(t, calm(), func(st *stage) {
+					old, resume := st.drainAllStores(hang)
+					end := outage(old)
+					time.Sleep(10 * time.Second)
+					for i := range 8 {
+						st.expect(fmt.Sprint(i), "kept")
+					}
+					all(resume, end)()
+					for _, n := range old {
+						st.eventually(repairLimit, func(ctx context.Context) error {
+							left, err := st.admin.Drain(ctx, n.Name)
+							if err == nil && !left.Empty {
+								err = fmt.Errorf("left on %v: %+v", n, *left)
+							}
+							return err
+						})
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestBugTheStatusDropsDrainingNodesThatHaveTheOnlyCopies(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		old, resume := st.drainAllStores(false)
+		defer resume()
+		defer all(old[0].kill(), old[1].kill(), old[2].kill())()
+		time.Sleep(time.Minute)
+		status, err := st.admin.Status(st.within(serviceLimit))
+		st.must(err)
+		isOld := func(s tern.StoreStatus) bool { return slices.Contains(old, st.named(s.Name)) }
+		if !slices.ContainsFunc(status.Stores, isOld) {
+			testkit.KnownBug(t, 604)("the status names none of the nodes that have the rows")
+		}
+	})
+}
