@@ -1009,3 +1009,6 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2598](2598-b598-progress-with-no-bytes.md) B598: a progress file with cells and no bytes was believed
 - [2600](2600-b600-a-leaders-pause-was-counted-twice.md) B600: a leader's pause was counted twice, and cells expired early
 - [2601](2601-b601-a-damaged-gzip-file-stored-false-rows.md) B601: a damaged compressed file stored false rows
+- [2602](2602-b602-an-outage-in-a-drain-hid-sound-copies.md) B602: an outage during a drain hid sound copies
+- [2603](2603-b603-a-replay-of-large-cells-took-memory.md) B603: a replay of large cells took a server past its memory
+- [2604](2604-b604-the-status-drops-nodes-with-the-only-copies.md) B604: the status drops nodes that have the only copies

@@ -36,8 +36,7 @@ const (
 	maxCatalogTabletBytes   = 8 << 20
 	// segmentsInLog makes a segment small beside the log's limit, since only
 	// whole ones are trimmed, and gives a recovery enough of them to share out.
-	segmentsInLog   = 16
-	maxSegmentBytes = 32 << 20
+	segmentsInLog = 16
 	// These bound the memory of a replay, which takes up to replayCoreBytes a core.
 	maxReplayCores  = 8
 	replayCoreBytes = 150 << 20
@@ -189,7 +188,7 @@ func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGro
 		Files:        s.files,
 		Creator:      in.creator,
 		Registry:     s.Registry,
-		SegmentBytes: min(c.LogBytes/segmentsInLog, maxSegmentBytes),
+		SegmentBytes: min(c.LogBytes/segmentsInLog, replay.SegmentBytes),
 		Logger:       s.Log,
 		Masters:      s.masters,
 		Filler:       replay.Filler(),

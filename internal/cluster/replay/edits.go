@@ -179,11 +179,24 @@ func (s *recoveredEdits) saveAfter(earlier []chan struct{}, batch []EditSet, las
 			return s.ctx.Err()
 		}
 	}
-	if err := s.worker.saving.Acquire(s.ctx, 1); err != nil {
+	cores := weight(largestBlock(batch), int64(s.worker.Cores))
+	if err := s.worker.saving.Acquire(s.ctx, cores); err != nil {
 		return err
 	}
-	defer s.worker.saving.Release(1)
+	defer s.worker.saving.Release(cores)
 	return s.save(batch, last)
+}
+
+// largestBlock is what a save's memory goes by, since it works a block at a time.
+func largestBlock(batch []EditSet) (bytes int64) {
+	for _, p := range batch {
+		for _, r := range p.runs {
+			for _, b := range r.Blocks {
+				bytes = max(bytes, int64(block.SizeOf(b)))
+			}
+		}
+	}
+	return bytes
 }
 
 var decoded = sync.Pool{New: func() any { return new(block.Block) }}

@@ -203,6 +203,12 @@ func (ls *logSplitter) sort() {
 	ls.held = 0
 }
 
+// shed sorts, and lets go of the buffers.
+func (ls *logSplitter) shed() {
+	ls.sort()
+	ls.in, ls.out, ls.encoded, ls.spare = block.Block{}, block.Block{}, nil, nil
+}
+
 func (ls *logSplitter) sortTable(t *table) {
 	t.cells.Sort()
 	for _, i := range t.assignments {

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 )
@@ -107,15 +109,15 @@ func (st *SplitTask) Leave() {
 func (st *SplitTask) cutAll() {
 	var running sync.WaitGroup
 	defer running.Wait()
-	room := make(chan struct{}, st.worker.share(int64(cutsPerCore*st.worker.Cores)))
+	places := st.worker.share(int64(cutsPerCore * st.worker.Cores))
+	room := semaphore.NewWeighted(places)
 	for segment := range st.plan.Segments {
 		c := st.cuts[segment]
 		if c == nil {
 			continue
 		}
-		select {
-		case room <- struct{}{}:
-		case <-st.ctx.Done():
+		takes := weight(st.plan.Segments[segment].Bytes, places)
+		if room.Acquire(st.ctx, takes) != nil {
 			return
 		}
 		running.Go(func() {
@@ -125,7 +127,7 @@ func (st *SplitTask) cutAll() {
 					c.take(index)
 				}
 			}
-			<-room
+			room.Release(takes)
 		})
 	}
 }

@@ -47,6 +47,10 @@ const (
 	messageBytes = 512 << 10
 )
 
+// SegmentBytes is the largest size at which a log rolls, and so what one core of a Worker has memory for.
+// A segment with a large record exceeds it, and takes the place of several.
+const SegmentBytes = 32 << 20
+
 // Config is what a Worker is made of.
 type Config struct {
 	Group ids.TabletGroup
@@ -73,6 +77,8 @@ type Worker struct {
 	cutting, saving *semaphore.Weighted
 	// importing takes the place of cutting for the logs of an off-site copy, so that no dead server's waits for a bucket.
 	importing *semaphore.Weighted
+	// decoding is for large records, which a segment's size does not show if they compress well.
+	decoding *semaphore.Weighted
 
 	mu      sync.Mutex // Guards the fields below.
 	tasks   map[string]*SplitTask
@@ -85,6 +91,7 @@ func NewWorker(ctx context.Context, c Config) *Worker {
 	return &Worker{
 		Config: c, ctx: ctx, tasks: map[string]*SplitTask{},
 		cutting: semaphore.NewWeighted(cores), saving: semaphore.NewWeighted(cores), importing: semaphore.NewWeighted(cores),
+		decoding: semaphore.NewWeighted(cores),
 	}
 }
 
@@ -101,24 +108,44 @@ func (w *Worker) share(total int64) int64 {
 	return max(total/max(busy, 1), 1)
 }
 
+// weight returns for how many ordinary segments some bytes count. What outweighs most goes alone.
+func weight(bytes, most int64) int64 {
+	return min(max((bytes+SegmentBytes/2)/SegmentBytes, 1), most)
+}
+
 // cut reads a segment, and returns a piece for each worker.
 func (w *Worker) cut(ctx context.Context, plan *Plan, segment, worker int) ([]piece, error) {
 	turns, what := w.cutting, "a dead server's log (if no copy will return, tern accept-loss gives up what is missing)"
 	if plan.Segments[segment].File.Volume.Offsite() {
 		turns, what = w.importing, "a log of an off-site copy"
 	}
-	if err := turns.Acquire(ctx, 1); err != nil {
+	cores := weight(plan.Segments[segment].Bytes, int64(w.Cores))
+	if err := turns.Acquire(ctx, cores); err != nil {
 		return nil, err
 	}
-	defer turns.Release(1)
+	defer turns.Release(cores)
 	ls := newSplitter(plan, worker)
 	ls.now, ls.spare, ls.task = w.Now(), w.takeSorter(), w.Scheduler.BeginAwaited(ctx)
-	if err := w.Read(ctx, plan.Segments[segment], ls.add); err != nil {
+	add := func(pos ids.Position, stored []byte) error { return w.feed(ctx, ls, pos, stored) }
+	if err := w.Read(ctx, plan.Segments[segment], add); err != nil {
 		return nil, fmt.Errorf("replaying %s: %w", what, err)
 	}
 	ls.sort()
 	w.keepSorter(ls.spare)
 	return ls.pieces, nil
+}
+
+// feed gives a record to a splitter. A large one waits for its turn, and leaves nothing decoded behind.
+func (w *Worker) feed(ctx context.Context, ls *logSplitter, pos ids.Position, stored []byte) error {
+	record, _ := Parse(stored) // The splitter reports damage.
+	if cores := weight(int64(block.SizeOf(record.Cells)), int64(w.Cores)); cores > 1 {
+		if err := w.decoding.Acquire(ctx, cores); err != nil {
+			return err
+		}
+		defer w.decoding.Release(cores)
+		defer ls.shed()
+	}
+	return ls.add(pos, stored)
 }
 
 // takeSorter returns an empty sorter, if possible a used one. Fresh memory costs more to clear than to fill.

@@ -179,6 +179,12 @@ func SummaryOf(encoded []byte) Summary {
 	return s
 }
 
+// SizeOf returns the Size that an encoded block declares, without verifying it.
+func SizeOf(encoded []byte) int {
+	_, _, size, _ := (&reader{rest: encoded[min(1, len(encoded)):]}).header()
+	return size
+}
+
 // LoadRows decodes the row keys, unless that has been done.
 func (b *Block) LoadRows() error {
 	if b.missing != missingAll {
