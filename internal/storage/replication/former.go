@@ -34,7 +34,7 @@ func (rm *Manager) recallFormer(ctx context.Context, v files.Volume, vl *volumeL
 	if rm.term.ChangeVolume(ctx, v.Record(), next) != nil {
 		return false
 	}
-	rm.log.Info("reading a volume from a node that had left it", "event", "repair", "volume", v.ID, "store", best.Name, "why", "it has files that the members lack")
+	rm.log.Info("reading a volume from a node that had left it", "event", "repair", "volume", v.ID, "store", best.Name, "why", "the members lack its files")
 	rm.roundDue.Raise()
 	return true
 }
