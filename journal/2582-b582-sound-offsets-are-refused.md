@@ -14,11 +14,15 @@ A cell that newer versions have pushed out counts neither for nor against the of
 To let superseded messages count for it would bring B425 back: a new topic's last 100 may be superseded, and an earlier one not. So if they prove nothing, the whole partition up to the offset is compared, column by column.
 A failure of the broker that may pass makes the bridge join its group again.
 
+**Most of that is undone, and the bug is open.** The letter's evidence caused a loss (B608), and the whole comparison a stall (B609). It stays fixed for an offset with at most 1,000 messages before it, and for a broker's failure.
+A longer partition has no cheap proof: superseded, bad and expired messages leave the table as it would be had they never been written.
+
 ## Test
 
+`ingest.TestBugOnlyStoredCellsProveAnOffset` ends in the expected failure. These show what is fixed:
 `ingest.TestBugAnOffsetCountsThoughItsMessagesAreSupersededOrBad` and `kafka.TestBugABrokersFailureSaysNothingAgainstAnOffset`.
 
 ## Cost
 
-Such a partition is read once more at the first start, and its bridge writes nothing meanwhile. That was not timed.
-`--trust-offsets` is still needed if the table has another value at a message's very time, or if the only evidence was a letter that has been deleted.
+A short partition is read once more at the first start.
+`--trust-offsets` is still needed for a long one, if the table has another value at a message's very time, or if a letter that is needed is gone.

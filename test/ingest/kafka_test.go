@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -249,4 +250,46 @@ func TestBugAnOffsetCountsThoughItsMessagesAreSupersededOrBad(t *testing.T) {
 	goesOn(0)
 	goesOn(1)
 	goesOn(152)
+}
+
+// B608, B609 and B582. The table lacks the first message, as it would that of a topic which was made again.
+func TestBugOnlyStoredCellsProveAnOffset(t *testing.T) {
+	t.Parallel()
+	kafka, r := startKafka(t, kafkaOptions{}), newRig(t, local.Options{Servers: 1})
+	r.tern("table create readings r:(versions=1)or(age=175200h)").exits(0)
+	r.tern("put readings a r:v=newer --timestamp 2027-01-08T10:00:00Z").exits(0)
+	inherit := func(offset int) string {
+		return strings.Replace(kafka.inherit(rand.Text(), int64(offset)), "#{time}", " --time time", 1)
+	}
+	messages := []message{reading("first", nine, 1)}
+	add := func(times int, m message) (offset int) {
+		messages = append(messages, slices.Repeat([]message{m}, times)...)
+		return len(messages)
+	}
+	superseded := reading("a", nine, 1)
+	afterExpired := add(100, reading("old", "2001-01-08T09:00:00Z", 1))
+	add(99, superseded)
+	afterLetter := add(1, message{"a", []byte("ping")})
+	afterRepeat := add(1, reading("b", nine, 1))
+	end := add(1000, superseded)
+	testkit.Check(t, kafka.publish(t.Context(), messages...))
+	writeFrom := func(offset int) {
+		b := r.bridge("%s --trust-offsets", inherit(offset))
+		b.until("all is written", func() bool { return b.written() >= end-offset-101 })
+		b.stop()
+	}
+	writeFrom(1)
+	r.tern("%s", inherit(afterExpired)).exits(1, "--trust-offsets")
+	for _, offset := range []int{afterLetter, afterRepeat} {
+		r.tern("%s", inherit(offset)).exits(1, "it lacks the message at fleet/0/000000000000")
+	}
+	r.tern("%s", inherit(end)).exits(1, "the last 100 messages prove nothing", "--trust-offsets")
+
+	writeFrom(0)
+	r.send(kafka.publish, "new", 1, "new")
+	p := r.tern("%s", inherit(end))
+	eventually(t, "it writes or refuses", func() bool { return p.says("prove nothing") || r.having("new") == 1 })
+	if r.having("new") == 0 {
+		testkit.KnownBug(t, 582)("the bridge refuses a sound offset: %s", p.output())
+	}
 }

@@ -12,18 +12,12 @@ import (
 	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
-// CheckStored fails unless the table has what some messages leave, if they are written in order. Expired ones leave nothing.
-// Nor do those that newer versions have pushed out, so if there are such and no other, nothing is proven: they may never have been written.
+// CheckStored fails unless the table has what some messages leave, if they are written in order. That proves that they were written
+// only if they leave some cell, and newer versions have pushed out none. Otherwise each bad or expired one must have its letter.
 func (b *Bridge) CheckStored(ctx context.Context, messages []Message) (proven bool, _ error) {
 	r := round(slices.Collect(b.flights(arrival{Batch: Batch{Messages: messages}})))
-	var bad []*Message
-	for s := range r.slots {
-		if !s.isDue() {
-			bad = append(bad, s.message())
-		}
-	}
 	newest := r.newestCells()
-	proven = len(bad) < len(messages) && len(newest) == 0
+	proven = len(newest) > 0
 	for s, row := range newest {
 		var stored, pushedOut bool
 		err := b.persist(ctx, func() (err error) {
@@ -37,13 +31,12 @@ func (b *Bridge) CheckStored(ctx context.Context, messages []Message) (proven bo
 		} else if err != nil {
 			return false, err
 		}
-		proven = proven || stored
+		proven = proven && stored
 	}
-	if proven || bad == nil {
-		return proven, nil
+	if proven {
+		return true, nil
 	}
-	err := b.checkSetAside(ctx, bad)
-	return err == nil, err
+	return false, b.checkSetAside(ctx, r)
 }
 
 // newestCells returns the newest of each column, by the message that has it. A family may keep only that version, so only it counts.
@@ -90,19 +83,30 @@ func (b *Bridge) isPushedOut(ctx context.Context, row *mapping.Row) (bool, error
 	}), err
 }
 
-// checkSetAside fails unless one of some bad messages has its letter, whose key names the message's place and content.
-func (b *Bridge) checkSetAside(ctx context.Context, bad []*Message) error {
-	keys := make([][]byte, len(bad))
-	for i, m := range bad {
-		keys[i] = letterKey(m)
+// checkSetAside fails unless each bad or expired message has its letter. That proves nothing of the others: a letter's key has no topic ID.
+func (b *Bridge) checkSetAside(ctx context.Context, r round) error {
+	var aside []slot
+	var keys [][]byte
+	for s := range r.slots {
+		if !s.isDue() || s.why[s.index] != nil {
+			aside, keys = append(aside, s), append(keys, letterKey(s.message()))
+		}
+	}
+	if aside == nil {
+		return nil
 	}
 	var letters []tern.Row
 	err := b.persist(ctx, func() (err error) {
 		letters, err = b.Client.Table(b.DeadLetters).GetMany(ctx, keys, tern.Where(tern.Column(letterFamily, topicColumn)))
 		return err
 	})
-	if err == nil && !slices.ContainsFunc(letters, func(letter tern.Row) bool { return len(letter.Cells) > 0 }) {
-		return fmt.Errorf("the message at %s is bad, and has no dead letter", bad[0].where())
+	i := slices.IndexFunc(letters, func(letter tern.Row) bool { return len(letter.Cells) == 0 })
+	if err != nil || i < 0 {
+		return err
 	}
-	return err
+	what := "is bad"
+	if s := aside[i]; errors.Is(s.why[s.index], errExpired) {
+		what = "has expired"
+	}
+	return fmt.Errorf("the message at %s %s, and has no dead letter", aside[i].message().where(), what)
 }

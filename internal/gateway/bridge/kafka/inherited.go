@@ -14,6 +14,9 @@ import (
 // The table must bear out comparedOffsets before an inherited one. So many partitions are looked at side by side.
 const comparedOffsets, comparedPartitions = 100, 4
 
+// comparedInFull is the most offsets that are compared, if the last prove nothing. All the member's partitions wait meanwhile.
+const comparedInFull = 1000
+
 var errUnproven = errors.New("the bridge would skip messages if the topic were deleted and made again")
 
 // objection speaks against an offset. Any other failure to check one is Kafka's, and may pass.
@@ -31,7 +34,7 @@ func (m *member) checkInherited(ctx context.Context, p partition, offset int64) 
 }
 
 // comparePreceding compares the last messages before an offset with the table, as far as Kafka still has them.
-// If those prove nothing, it compares all the earlier ones too: to skip them then loses nothing, whichever topic the offset is of.
+// If those prove nothing, it compares all the earlier ones too, if they are few: to skip them then loses nothing, whichever topic the offset is of.
 func (m *member) comparePreceding(ctx context.Context, p partition, offset int64) error {
 	start, startErr := offsetOf(ctx, p, kadm.NewClient(m.client).ListStartOffsets)
 	end, endErr := offsetOf(ctx, p, kadm.NewClient(m.client).ListCommittedOffsets)
@@ -42,10 +45,12 @@ func (m *member) comparePreceding(ctx context.Context, p partition, offset int64
 	}
 	last := max(start, offset-comparedOffsets)
 	proven, err := m.compare(ctx, p, last, offset)
-	if err == nil && !proven && start < last {
-		m.Log.Info("comparing all the messages before the group's offset with the table", "topic", p.topic, "partition", p.number, "offset", offset)
-		_, err = m.compare(ctx, p, start, offset)
+	if err != nil || proven || start == last {
+		return err
+	} else if offset-start > comparedInFull {
+		return objection{fmt.Errorf("the last %d messages prove nothing, as they are bad or expired, or some are superseded", comparedOffsets)}
 	}
+	_, err = m.compare(ctx, p, start, offset)
 	return err
 }
 
