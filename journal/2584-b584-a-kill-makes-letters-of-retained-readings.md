@@ -19,4 +19,4 @@ A retained message that is marked as resent shows that the broker has kept its s
 
 ## Cost
 
-They still become letters if the broker resends none of them, as when the bridge had not reached them behind a backlog. A killed broker's old queue of retained messages is guarded by the trail alone, like any other (B427).
+They still become letters if the broker resends none of them, as when the bridge had not reached them behind a backlog, or if a standby has begun since (B610). A killed broker's old queue of retained messages is guarded by the trail alone, like any other (B427).

@@ -1012,3 +1012,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2602](2602-b602-an-outage-in-a-drain-hid-sound-copies.md) B602: an outage during a drain hid sound copies
 - [2603](2603-b603-a-replay-of-large-cells-took-memory.md) B603: a replay of large cells took a server past its memory
 - [2604](2604-b604-the-status-drops-nodes-with-the-only-copies.md) B604: the status drops nodes that have the only copies
+- [2608](2608-b608-an-offset-is-believed-on-no-evidence.md) B608: an inherited offset is believed on no evidence
+- [2609](2609-b609-an-upgraded-bridge-compares-for-minutes.md) B609: an upgraded Kafka bridge compares for minutes
+- [2610](2610-b610-leftovers-put-back-deleted-readings.md) B610: a returning bridge puts back deleted retained readings
+- [2611](2611-b611-a-first-subscription-that-falls-behind.md) B611: a first subscription that falls behind puts back a deleted reading

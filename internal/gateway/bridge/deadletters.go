@@ -123,7 +123,7 @@ func (b *Bridge) setAside(ctx context.Context, r round) (badRun int, _ error) {
 	return badRun, letters.flush(ctx)
 }
 
-// keysOfRepeats returns the keys for the letters of the retained messages that an earlier subscription has had. A letter from then must
+// keysOfRepeats returns the keys for the letters of the retained messages that another subscription has had. A letter from then must
 // keep its place in the order, and may have been mended. So the key is nil if there is one, and a second key if the token may not look.
 func (b *Bridge) keysOfRepeats(ctx context.Context, r round) (map[*Message][]byte, error) {
 	var repeats []*Message

@@ -56,16 +56,17 @@ func (h history) with(s subscription) history {
 	return append(kept, s)
 }
 
-// hadBefore reports whether a topic was subscribed to before the last subscription that added it to an epoch.
+// hadBefore reports whether a topic was subscribed to before the last subscription that added it to an epoch, or since then in another epoch.
 func (h history) hadBefore(epoch, topic string) bool { return h.firstAdded(epoch, topic) == nil }
 
-// firstAdded returns the filters that the last subscription to add a topic to an epoch has added. It returns nil if an earlier one had the topic.
+// firstAdded returns the filters that the last subscription to add a topic to an epoch has added. It returns nil if another had the topic: see hadBefore.
 func (h history) firstAdded(epoch, topic string) filters {
 	for i, s := range slices.Backward(h) {
 		if s.Epoch != epoch || !s.Added.match(topic) {
 			continue
 		}
-		if slices.ContainsFunc(h[:i], func(earlier subscription) bool { return earlier.Filters.match(topic) }) {
+		if slices.ContainsFunc(h[:i], func(earlier subscription) bool { return earlier.Filters.match(topic) }) ||
+			slices.ContainsFunc(h[i:], func(later subscription) bool { return later.Epoch != epoch && later.Filters.match(topic) }) {
 			return nil
 		}
 		return s.Added

@@ -53,10 +53,10 @@ func (b *Bridge) putRows(ctx context.Context, r round) error {
 var (
 	errUncompared = errors.New(writtenBefore + "it is retained, so it has replaced no cell, and the bridge's token may not read whether one differs. " +
 		"A replay deletes this letter if none does. Otherwise delete it, or replay with --overwrite")
-	errHadBefore = errors.New(writtenBefore + "it is retained, and an earlier subscription had its topic. Delete this letter, or replay with --overwrite")
+	errHadBefore = errors.New(writtenBefore + "it is retained, and another subscription has had its topic. Delete this letter, or replay with --overwrite")
 )
 
-// fillRow takes a retained message. Unless an earlier subscription has had it, it writes those of its cells that the table lacks, as if
+// fillRow takes a retained message. Unless another subscription has had it, it writes those of its cells that the table lacks, as if
 // it had come before all others. It may be newer all the same, so it leaves a letter unless the table is then seen to have it.
 func (b *Bridge) fillRow(ctx context.Context, s slot) (err error) {
 	had, whole := b.session.hadBefore(s.message()), false

@@ -163,7 +163,7 @@ func (s *Session) MayTakeUp(resumed bool) error {
 // FormerFilters returns those that the session may still have at the broker, and must lose.
 func (s *Session) FormerFilters() []string { return s.own.Former }
 
-// hadBefore reports whether a message is retained, and may have been written under an earlier subscription. The session may be nil.
+// hadBefore reports whether a message is retained, and may have been written under another subscription. The session may be nil.
 func (s *Session) hadBefore(m *Message) bool {
 	if s == nil || !m.Retained {
 		return false
