@@ -128,6 +128,7 @@ func (j *judge) weigh(round round) {
 	first, v := j.weighed == 0, j.votesOf(readings)
 	waited := j.run < j.waitUntil
 	if first {
+		j.lead = j.run - j.uptime
 		j.dropWitnessesAheadOfServers(readings)
 	}
 	witnessed := j.catchUp(readings, v, first, waited)
@@ -140,10 +141,7 @@ func (j *judge) weigh(round round) {
 	}
 	j.hear(round, first, waited)
 
-	var paused int64 // For how long this leader may have been, since the last readings.
-	if !first && !waited {
-		paused = max(j.run-j.uptime-j.lead, 0)
-	}
+	paused := max(j.run-j.uptime-j.lead, 0) // For how long this leader may have been. The time between terms looks the same.
 	waited = j.Gap && (first || waited)
 	if j.waitUntil = 0; waited && !v.quorum {
 		j.waitUntil = max(j.began+votesWait, j.run+v.ntpLeft)
@@ -235,8 +233,10 @@ func (j *judge) witnessedBy(r reading) int64 {
 // the time that one proves later may have passed before the cells that were stamped meanwhile, and must not add to their age.
 //
 // A reading may be from before a pause of this leader. Its witness is not credited with that pause, or it would prove it a second time.
+// The leader's own uptime can prove no such pause.
 func (j *judge) recordWitnesses(readings []reading, paused int64) {
 	next, servers, hosts := map[string]int64{}, map[string][]ids.Incarnation{}, map[string]bool{}
+	next[readings[0].boot()] = j.runWhenAsked(readings[0]) - readings[0].Uptime.Elapsed.Microseconds()
 	enlist := func(r reading) {
 		if _, listed := next[r.boot()]; r.heard && !listed && len(next) < maxWitnesses {
 			lead := j.runWhenAsked(r) - r.Uptime.Elapsed.Microseconds()

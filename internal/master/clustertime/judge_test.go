@@ -412,3 +412,85 @@ func TestBugAPauseBetweenTwoReadingsIsCountedTwice(t *testing.T) {
 		}
 	}
 }
+
+// B600, in the rounds whose gain is also the time between terms. The third machine is read before the leader is paused.
+func TestBugAPauseAtTheStartOfATermIsCountedTwice(t *testing.T) {
+	const outage, pause = time.Minute, 5 * time.Second
+	for name, c := range map[string]struct{ rebooted, waits, failover bool }{
+		"a known witness":            {},
+		"a new witness":              {rebooted: true},
+		"timestamps wait":            {rebooted: true, waits: true},
+		"the next leader is told":    {failover: true},
+		"it is told of a new one":    {rebooted: true, failover: true},
+		"it is told after that wait": {rebooted: true, waits: true, failover: true},
+	} {
+		r := newRig(5)
+		r.offsets[1] = day // So the latest wall clock sets no bound.
+		r.pass(1)
+		behind := r.truth - r.run
+		read := func(paused time.Duration) []reading {
+			readings := r.readings()
+			for m := range readings {
+				if m > 0 {
+					readings[m].Uptime.Elapsed += paused
+				}
+				if readings[m].Server = (clock.Standing{}); c.rebooted && m != 3 {
+					readings[m].Uptime.Boot += " again"
+				}
+			}
+			return readings
+		}
+		r.truth, r.uptime = r.truth+outage.Microseconds(), r.uptime+outage
+		r.judge = resume(r.published, r.Time, read(0)[0])
+		if c.waits {
+			few := read(0)
+			few[1].heard, few[3].heard, few[4].heard = false, false, false
+			if r.weigh(round{readings: few}); r.waitUntil == 0 {
+				t.Fatalf("%s: timestamps do not wait", name)
+			}
+		}
+		early := read(0)[2]
+		r.truth += pause.Microseconds()
+		for i := range 4 {
+			readings := read(pause)
+			if i == 0 {
+				readings[2] = early
+			} else if i == 1 && c.failover {
+				r.judge = resume(r.published, r.Time, readings[0])
+			}
+			r.weigh(round{readings: readings})
+			if ahead := r.run + behind - r.truth; abs(ahead) > second/100 {
+				t.Errorf("%s: in round %d, the run count is %d microseconds ahead", name, i, ahead)
+			}
+			r.published = r.next(r.published, r.run+1)
+			r.truth, r.uptime = r.truth+second, r.uptime+time.Second
+			r.advance(r.uptime)
+		}
+	}
+}
+
+// A machine that has booted between two terms must measure the next outage in full: the leader's at once, and any other after a second reading.
+func TestANewWitnessCarriesTheTimeBetweenTerms(t *testing.T) {
+	for survivor, rounds := range []int{1, 2} {
+		r := newRig(3)
+		behind := r.truth - r.run
+		term := func(boots [3]string, rounds int) {
+			r.truth, r.uptime = r.truth+day, r.uptime+24*time.Hour
+			readings := r.readings()
+			for m := range readings {
+				readings[m].Uptime.Boot += boots[m]
+			}
+			r.judge = resume(r.published, r.Time, readings[0])
+			for range rounds {
+				r.weigh(round{readings: readings})
+				r.published = r.next(r.published, r.run+1)
+			}
+		}
+		term([3]string{"b", "b", ""}, rounds)
+		boots := [3]string{"c", "c", "c"}
+		boots[survivor] = "b"
+		if term(boots, 1); abs(r.run+behind-r.truth) > second/100 {
+			t.Errorf("by machine %d, the run count is %d microseconds ahead", survivor, r.run+behind-r.truth)
+		}
+	}
+}
