@@ -1016,3 +1016,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2609](2609-b609-an-upgraded-bridge-compares-for-minutes.md) B609: an upgraded Kafka bridge compares for minutes
 - [2610](2610-b610-leftovers-put-back-deleted-readings.md) B610: a returning bridge puts back deleted retained readings
 - [2611](2611-b611-a-first-subscription-that-falls-behind.md) B611: a first subscription that falls behind puts back a deleted reading
+- [2605](2605-b605-a-fence-was-stuck-once-its-mark-was-lost.md) B605: a dead server's tablets stayed unserved after an outside etcd was put right

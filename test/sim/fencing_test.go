@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -361,4 +363,31 @@ func TestWithoutAMasterReadsAndWritesGoOn(t *testing.T) {
 			st.t.Errorf("the dead server is %q: %v", fate, err)
 		}
 	})
+}
+
+// B605. The mark went into old data of an outside etcd, and the leader's term outlasts the return of the newest.
+func TestBugAFenceIsStuckOnceItsMarkOfDeathIsLost(t *testing.T) {
+	for name, held := range map[string]string{"before the seal": "get", "after the seal": "txn"} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.put("a", "new")
+				dead := st.rows(notes)[0].Owner.Incarnation
+				var marked atomic.Bool
+				stop := st.always(world.Lose, func(s world.Step) bool {
+					if !slices.Contains(hostsOf(st.masters...), s.Host) || !strings.HasSuffix(s.On, fmt.Sprintf("incarnations/%020d", dead)) {
+						return false
+					}
+					return (s.What != "txn" || !marked.CompareAndSwap(false, true)) && marked.Load() && s.What == held
+				})
+				st.owner.kill()
+				time.Sleep(longAbsence)
+				if fate, err := st.registry.Fate(st.ctx, dead); fate != registry.Dead {
+					st.t.Fatalf("the server is %q: %v", fate, err)
+				}
+				st.must(st.registry.Advance(st.ctx, dead, registry.Dead, registry.Alive))
+				stop()
+				st.expect("a", "new")
+			})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package servermgr
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -65,19 +67,26 @@ func (sm *Manager) Evict(m *Member, why string) {
 // fenceDeadServers seals every incarnation that has lost its lease.
 func (sm *Manager) fenceDeadServers(servers *registry.Mirror[registry.Server]) {
 	var begun sync.Map
+	again := notify.NewSignal()
 	for {
 		_, changed := servers.Get()
 		_ = backoff.Until(sm.Ctx, func() error {
 			dead, err := sm.deadUnsealed()
 			for _, in := range dead {
 				if _, already := begun.LoadOrStore(in.ID, nil); !already {
-					sm.Go(func() { sm.fenceAndSeal(in); begun.Delete(in.ID) })
+					sm.Go(func() {
+						err := sm.fenceAndSeal(in)
+						if begun.Delete(in.ID); err != nil {
+							again.Raise()
+						}
+					})
 				}
 			}
 			return err
 		})
 		select {
 		case <-changed:
+		case <-again:
 		case <-sm.Ctx.Done():
 			return
 		}
@@ -105,7 +114,8 @@ func (sm *Manager) deadUnsealed() ([]registry.Incarnation, error) {
 
 // fenceAndSeal marks an incarnation dead, so that it can start no new segment; fences
 // its open ones and records where they end; and only then frees its tablets.
-func (sm *Manager) fenceAndSeal(in registry.Incarnation) {
+// It gives up if the mark is gone: that went into old data of an outside etcd, and in the newest the server may have its lease.
+func (sm *Manager) fenceAndSeal(in registry.Incarnation) error {
 	defer sm.unsealed.Delete(in.ID)
 	began := time.Now()
 	ctx, cancel := context.WithCancel(sm.Ctx)
@@ -114,12 +124,15 @@ func (sm *Manager) fenceAndSeal(in registry.Incarnation) {
 	noted := func(step func() error) func() error {
 		return func() error {
 			err := step()
+			if errors.Is(err, registry.ErrAlive) {
+				cancel()
+			}
 			sm.Note("fencing a server that has lost its lease", err)
 			sm.unsealed.Store(in.ID, err)
 			return err
 		}
 	}
-	err := backoff.Steps(sm.Ctx,
+	err := backoff.Steps(ctx,
 		noted(func() error { return sm.Registry.Advance(sm.Ctx, in.ID, registry.Alive, registry.Dead) }),
 		noted(func() error { return sm.updateSegments(in) }),
 		noted(func() error { return sm.seal(in.ID) }),
@@ -131,6 +144,7 @@ func (sm *Manager) fenceAndSeal(in registry.Incarnation) {
 			"took", time.Since(began).Round(time.Millisecond), "why", sm.deaths.fenced(in))
 		sm.News.Raise()
 	}
+	return err
 }
 
 // seal is wal.Seal. If that fails while the leader misses storage nodes, a server tries it.

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"errors"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
@@ -113,11 +114,22 @@ func (r *Registry) Fate(ctx context.Context, id ids.Incarnation) (Fate, error) {
 	return record.Fate, err
 }
 
+// ErrAlive refuses what is only for a Dead incarnation.
+var ErrAlive = errors.New("has not been declared dead")
+
+// StillAlive returns ErrAlive for an incarnation.
+func StillAlive(id ids.Incarnation) error {
+	return errs.New(errs.Precondition, "incarnation %d %w", id, ErrAlive)
+}
+
 // Advance changes an incarnation's fate from one stage to the next. If the fate
 // is no longer from, somebody else has done so, and it succeeds.
 func (r *Registry) Advance(ctx context.Context, id ids.Incarnation, from, to Fate) error {
 	key := keyspace.Numbered(keyspace.IncarnationsPrefix, id)
 	record, revision, err := get[Incarnation](ctx, r, key)
+	if err == nil && record.Fate == Alive && from == Dead {
+		return StillAlive(id)
+	}
 	if err != nil || record.Fate != from {
 		return err
 	}

@@ -113,7 +113,7 @@ func OnlyInDoubt(err error) bool { return errs.Is(err, errs.Corrupt) && !errors.
 func requireDead(ctx context.Context, reg *registry.Registry, incarnation ids.Incarnation) error {
 	fate, err := reg.Fate(ctx, incarnation)
 	if err == nil && fate == registry.Alive {
-		err = errs.New(errs.Precondition, "incarnation %d has not been declared dead", incarnation)
+		err = registry.StillAlive(incarnation)
 	}
 	return err
 }
