@@ -14,9 +14,11 @@ If the mark was lost after the seal, the last step took "alive" for a sign that 
 
 Both steps fail with `registry.ErrAlive`. The fence then ends, and the leader looks for dead servers afresh. It does not just repeat the mark, since in the newest data the server may have its lease.
 
+The first fix failed once in 800 simulated runs: `Registry.Advance` also took a write whose condition had failed for success. It now reads the fate again.
+
 ## Test
 
-`sim.TestBugAFenceIsStuckOnceItsMarkOfDeathIsLost` takes the mark back before the seal, and after it. With real processes, the tablets served within 2 s in three tries of three.
+`sim.TestBugAFenceIsStuckOnceItsMarkOfDeathIsLost` takes the mark back before the seal, and after it. `sim.TestBugAFenceTakesARefusedWriteForItsEnd` does so just before the last write. With real processes, the tablets served within 2 s in three tries of three.
 
 ## Cost
 

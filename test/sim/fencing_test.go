@@ -391,3 +391,25 @@ func TestBugAFenceIsStuckOnceItsMarkOfDeathIsLost(t *testing.T) {
 		})
 	}
 }
+
+// B605. The mark is lost between the last step's read and its write.
+func TestBugAFenceTakesARefusedWriteForItsEnd(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "new")
+		dead := st.rows(notes)[0].Owner.Incarnation
+		var writes atomic.Int32
+		st.always(world.Lose, func(s world.Step) bool {
+			if s.What == "txn" && s.To == st.Etcd && strings.HasSuffix(s.On, fmt.Sprintf("incarnations/%020d", dead)) && writes.Add(1) == 2 {
+				if err := st.registry.Advance(st.ctx, dead, registry.Dead, registry.Alive); err != nil {
+					st.t.Error(err)
+				}
+			}
+			return false
+		})
+		st.owner.kill()
+		st.expect("a", "new")
+		if writes.Load() < 4 {
+			st.t.Errorf("the fate was written %d times, so the fence did not begin again", writes.Load())
+		}
+	})
+}

@@ -138,8 +138,10 @@ func (r *Registry) Advance(ctx context.Context, id ids.Incarnation, from, to Fat
 	if to == Forgotten {
 		op = kv.Op{Key: key}
 	}
-	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, op)
-	return err
+	if made, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, op); err != nil || made != 0 {
+		return err
+	}
+	return r.Advance(ctx, id, from, to) // It has changed, and with etcd's data it may have gone back.
 }
 
 // whileAlive returns the condition that an incarnation is still Alive.
