@@ -18,4 +18,4 @@ The progress of an import or an export names the cluster too. A file that names 
 
 ## Cost
 
-One more call at the start, which the servers of cluster version 1 cannot answer: upgrade those first, or use their own command.
+One more call at the start. Clusters of version 3 and later answer it. No command talks to earlier ones, nor did those of 0.1.0.

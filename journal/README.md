@@ -1017,3 +1017,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2610](2610-b610-leftovers-put-back-deleted-readings.md) B610: a returning bridge puts back deleted retained readings
 - [2611](2611-b611-a-first-subscription-that-falls-behind.md) B611: a first subscription that falls behind puts back a deleted reading
 - [2605](2605-b605-a-fence-was-stuck-once-its-mark-was-lost.md) B605: a dead server's tablets stayed unserved after an outside etcd was put right
+- [2606](2606-b606-a-damaged-parquet-dictionary-was-imported.md) B606: a damaged Parquet dictionary was imported
+- [2607](2607-b607-a-padded-compressed-file-was-called-damaged.md) B607: a compressed file with zeros after its end was called damaged

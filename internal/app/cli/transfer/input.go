@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"compress/bzip2"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -15,16 +14,15 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/transform"
 )
 
 // decompressors are named by how a file's name ends.
 var decompressors = map[string]func(io.Reader) (io.Reader, error){
-	".gz":  func(in io.Reader) (io.Reader, error) { return gzip.NewReader(in) },
+	".gz":  newGzipReader,
 	".zst": func(in io.Reader) (io.Reader, error) { return zstd.NewReader(in, zstd.WithDecoderConcurrency(1)) },
-	".bz2": func(in io.Reader) (io.Reader, error) { return bzip2.NewReader(in), nil },
+	".bz2": newBzip2Reader,
 	".xz":  newXZReader,
 }
 

@@ -182,7 +182,7 @@ func appendColumns(columns []parquetColumn, node *parquet.Column, name []string)
 }
 
 func writeRowGroup(out io.Writer, group parquet.RowGroup, columns []parquetColumn, read *atomic.Int64) error {
-	reader := group.Rows()
+	reader := checkedRows(group)
 	defer func() { _ = reader.Close() }()
 	type share struct {
 		rows []parquet.Row
@@ -202,6 +202,10 @@ func writeRowGroup(out io.Writer, group parquet.RowGroup, columns []parquetColum
 			workers.Go(func() {
 				defer blameFile(&s.err)
 				for _, row := range s.rows {
+					if !hasEveryColumn(row, len(columns)) {
+						s.err = errors.New("its columns differ in length")
+						return
+					}
 					s.text = appendParquetRow(s.text, row, columns)
 				}
 			})
