@@ -1019,3 +1019,5 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2605](2605-b605-a-fence-was-stuck-once-its-mark-was-lost.md) B605: a dead server's tablets stayed unserved after an outside etcd was put right
 - [2606](2606-b606-a-damaged-parquet-dictionary-was-imported.md) B606: a damaged Parquet dictionary was imported
 - [2607](2607-b607-a-padded-compressed-file-was-called-damaged.md) B607: a compressed file with zeros after its end was called damaged
+- [2612](2612-b612-a-failed-erasure-counted-as-done.md) B612: an erasure that had failed counted as done
+- [2613](2613-b613-a-new-leader-left-a-key-in-a-log.md) B613: a new leader left the key of a moved cut in a log

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,8 +67,66 @@ func TestBugANewLeaderForgetsWhatACompactionHadLeftToErase(t *testing.T) {
 		st.killMasters()()
 		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c m ")
 		time.Sleep(time.Minute)
-		left, err := st.registry.Erasures(st.within(serviceLimit))
-		st.must(err)
-		testkit.Equal(t, "the erasures that are left", len(left), 0)
+		testkit.Equal(t, "the erasures that are left", st.erasures(), 0)
 	})
+}
+
+// B612.
+func TestBugAnErasureThatTimedOutCountsAsDone(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.put("carol", "kept")
+		st.compactCutsAtDeletedRows("bob")
+		stop := st.always(world.Lose, func(s world.Step) bool { return s.What == string(control.Do) && s.To == st.owner.Host })
+		time.Sleep(90 * time.Second)
+		testkit.Equal(t, "the erasures that are left meanwhile", st.erasures(), 1)
+		stop()
+		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c m ")
+		time.Sleep(time.Minute)
+		testkit.Equal(t, "the erasures that are left", st.erasures(), 0)
+	})
+}
+
+func TestTheErasureOfADroppedTableEnds(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.compactCutsAtDeletedRows("bob")
+		st.must(st.admin.DropTable(st.within(serviceLimit), notes))
+		time.Sleep(2 * time.Minute)
+		testkit.Equal(t, "the erasures that are left", st.erasures(), 0)
+	})
+}
+
+// B613. The first leader moves the cut, and from then on no server hears its orders.
+func TestBugANewLeaderLeavesTheKeyOfAMovedCutInALog(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		const key = "bQZ8kP2vX9mW4"
+		st.put("carol", "kept")
+		st.compactCutsAtDeletedRows(key)
+		var asked atomic.Bool
+		stop := st.Intercept(func(s world.Step) world.Fate {
+			if s.What == string(control.ExpireLog) || s.What == string(control.Do) && asked.Load() {
+				asked.Store(true)
+				return world.Lose
+			}
+			return world.Proceed
+		})
+		st.eventually(serviceLimit, func(context.Context) error {
+			if !asked.Load() {
+				return errors.New("no cut has moved")
+			}
+			return nil
+		})
+		restart := st.killMasters()
+		time.Sleep(time.Second)
+		stop()
+		restart()
+		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c m ")
+		time.Sleep(time.Minute)
+		testkit.Equal(t, "the file with the key", st.fileWith([]byte(key)), "")
+	})
+}
+
+func (st *stage) erasures() int {
+	left, err := st.registry.Erasures(st.within(serviceLimit))
+	st.must(err)
+	return len(left)
 }

@@ -129,11 +129,13 @@ func TestBugAFileWithAnOlderOnesBytesIsRead(t *testing.T) {
 		s.destroy()
 		s.overwrite(names[1], names[0])
 		site := s.found(s.bucket, offsite.Choice{URL: s.url}, 0)
-		if damage := site.awaitRestore(); damage != nil {
+		if site.awaitRestore() != nil { // Its only error is that the status calls the copy damaged.
 			return
 		}
 		if got, err := get(site.within(serviceLimit), site.admin, "a"); err == nil {
 			testkit.KnownBug(t, 592)("the row has the value %q", got)
+		} else if !strings.Contains(err.Error(), "damaged") {
+			t.Errorf("the read does not call the file damaged: %v", err)
 		}
 	})
 }

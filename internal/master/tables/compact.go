@@ -2,6 +2,7 @@ package tables
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -24,6 +25,7 @@ type erasure struct {
 	table       schema.Table
 	record      registry.Erasure // Is zero before registry.Safeguards.
 	compactions int64            // What Compactions returned from then on.
+	resumed     bool             // An earlier leader may have moved a cut, and the logs have not been expired since.
 }
 
 // Compact has each tablet of a table merge its files into one.
@@ -59,7 +61,7 @@ func (t *Manager) resumeErasures() error {
 	}
 	compactions := t.compactions.Add(1)
 	for _, record := range records {
-		e := &erasure{record: record, compactions: compactions}
+		e := &erasure{record: record, compactions: compactions, resumed: true}
 		if i := slices.IndexFunc(tables, func(table schema.Table) bool { return table.ID == record.Table }); i >= 0 {
 			e.table = tables[i]
 			t.compacted.LoadOrStore(record.Table, e)
@@ -104,23 +106,51 @@ func (t *Manager) compactCatalog() {
 		if backoff.Sleep(t.Ctx, pause) != nil {
 			return
 		}
+		began := time.Now()
+		var unfinished []*erasure
 		for id := range t.compacted.Range {
 			value, _ := t.compacted.LoadAndDelete(id)
 			e := value.(*erasure)
-			if err := t.moveCutsOffDeletedRows(e.table); err != nil && t.Ctx.Err() == nil {
-				t.Log.Warn("a tablet may still begin at a deleted row: run tern compact again", "table", id, "error", err)
-			}
-			ctx, cancel := context.WithTimeout(t.Ctx, catalogTimeout)
-			_, err := t.serverMgr.OrderAll(ctx, ids.Catalog, keys.Prefix(wire.CatalogKey(id.(ids.Table), nil)), control.Order{Verb: control.Compact})
-			cancel()
-			if err != nil && t.Ctx.Err() == nil {
-				t.Log.Warn("the catalog was not compacted, and may keep deleted keys: run tern compact again", "table", id, "error", err)
-			}
-			if e.record.Table != 0 && t.Ctx.Err() == nil {
-				t.purging.Store(id, e)
+			switch err := t.eraseFromCatalog(e); {
+			case t.Ctx.Err() != nil:
+				return
+			case err == nil || t.dropped(e.table):
+				if e.record.Table != 0 {
+					t.purging.Store(id, e)
+				}
+			case errs.KindOf(err).Final(): // Its record stays for the next leader.
+				t.Log.Warn("the catalog may keep deleted keys: run tern compact again", "table", id, "error", err)
+			default:
+				t.Log.Warn("the catalog may keep deleted keys, and will be tried again", "table", id, "error", err)
+				unfinished = append(unfinished, e)
 			}
 		}
+		for _, e := range unfinished {
+			t.compacted.LoadOrStore(e.table.ID, e)
+		}
+		if len(unfinished) > 0 {
+			time.AfterFunc(catalogTimeout-time.Since(began), t.catalogDue.Raise)
+		}
 	}
+}
+
+// eraseFromCatalog takes the steps of an erasure that concern the catalog.
+func (t *Manager) eraseFromCatalog(e *erasure) error {
+	moving := t.moveCutsOffDeletedRows(e.table)
+	ctx, cancel := context.WithTimeout(t.Ctx, catalogTimeout)
+	defer cancel()
+	_, err := t.serverMgr.OrderAll(ctx, ids.Catalog, keys.Prefix(wire.CatalogKey(e.table.ID, nil)), control.Order{Verb: control.Compact})
+	if err == nil && e.resumed {
+		err = t.expireLogs(ctx)
+		e.resumed = err != nil
+	}
+	return errors.Join(moving, err)
+}
+
+// dropped reports whether a table is known to be gone.
+func (t *Manager) dropped(table schema.Table) bool {
+	_, err := t.meant(t.Ctx, table.Name, table.ID)
+	return errs.Is(err, errs.NotFound)
 }
 
 // expireLogs asks every server, since a deleted cell is in the log of whichever had its tablet when it was written.

@@ -33,7 +33,8 @@ func (t *Manager) moveCutsOffDeletedRows(table schema.Table) (failure error) {
 			moved, err = true, t.mergeAtEnd(ctx, table, rows[i-1].Range)
 		}
 		if cancel(); errors.Is(err, context.DeadlineExceeded) {
-			return err
+			failure = err
+			break
 		} else if err != nil {
 			failure = err
 		}
