@@ -1021,3 +1021,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2607](2607-b607-a-padded-compressed-file-was-called-damaged.md) B607: a compressed file with zeros after its end was called damaged
 - [2612](2612-b612-a-failed-erasure-counted-as-done.md) B612: an erasure that had failed counted as done
 - [2613](2613-b613-a-new-leader-left-a-key-in-a-log.md) B613: a new leader left the key of a moved cut in a log
+- [2614](2614-b614-a-former-member-that-is-down-hides-copies.md) B614: a former member that is down hides the other copies

@@ -103,3 +103,35 @@ func TestBugTheStatusDropsDrainingNodesThatHaveTheOnlyCopies(t *testing.T) {
 		}
 	})
 }
+
+// The two other old nodes run, with whole copies.
+func TestBugAFormerMemberThatIsDownHidesTheOtherCopies(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		old, resume := st.drainAllStores(false)
+		defer resume()
+		restart := all(old[0].kill(), old[1].kill(), old[2].kill())
+		time.Sleep(25 * time.Second)
+		restart()
+		time.Sleep(20 * time.Second)
+		for _, n := range old {
+			st.must(st.admin.CancelDrain(st.within(serviceLimit), n.Name))
+		}
+		time.Sleep(5 * time.Second)
+		volume, err := st.registry.Volume(st.within(serviceLimit), st.rows(notes)[0].Contents.Slices[0].Section.File.Volume)
+		st.must(err)
+		if volume.Former == "" {
+			t.Fatalf("the volume has no former member: %+v", volume)
+		}
+		restart = st.named(volume.Former).kill()
+		for i := range 8 {
+			if _, err := get(st.within(30*time.Second), st.admin, fmt.Sprint(i)); err != nil {
+				testkit.KnownBug(t, 614)("with only %s down, a read says: %v", volume.Former, err)
+				break
+			}
+		}
+		restart()
+		for i := range 8 {
+			st.expect(fmt.Sprint(i), "kept")
+		}
+	})
+}
