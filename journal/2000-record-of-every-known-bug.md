@@ -265,7 +265,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B422](2422-b422-a-master-could-not-rejoin-from-a-mount-point.md) | A master whose `etcd` folder was a mount point could not rejoin. | fixed |
 | [B423](2423-b423-a-bucket-that-limits-requests.md) | A bucket that limits the size of requests was adopted. | fixed |
 | [B424](2424-b424-a-master-was-removed-unasked.md) | `remove-master` did not ask whether nodes knew another master. | fixed |
-| [B425](2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | fixed |
+| [B425](2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | fixed, but for B582 |
 | [B426](2426-b426-an-equal-message-is-passed-over.md) | A new MQTT message that equals a written one is passed over. | open, given up |
 | [B427](2427-b427-a-queue-older-than-the-trail.md) | A queue that is older than the trail undoes corrections. | open |
 | [B428](2428-b428-moves-fill-the-record-of-the-time.md) | Moves fill the record of the time. | fixed, but for B572 |
@@ -419,7 +419,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B577](2577-b577-earlier-exports-were-refused.md) | Exports of 0.1.0 with Latin-1 or binary values were refused. | fixed |
 | [B579](2579-b579-compact-passed-over-a-changed-tablet.md) | `tern compact` passed over a tablet that had just changed. | fixed |
 | [B580](2580-b580-a-new-leader-forgets-a-compaction.md) | A new leader forgets what `tern compact` had left to erase. | fixed |
-| [B582](2582-b582-sound-offsets-are-refused.md) | An upgraded Kafka bridge refuses sound offsets. | fixed |
+| [B582](2582-b582-sound-offsets-are-refused.md) | An upgraded Kafka bridge refuses sound offsets. | open |
 | [B583](2583-b583-a-slow-upload-blocks-its-token.md) | One slow upload holds up a limited token's other large writes. | fixed |
 | [B584](2584-b584-a-kill-makes-letters-of-retained-readings.md) | A kill in a first subscription makes letters of retained readings. | fixed |
 | [B578](2578-b578-orders-to-alter-piled-up.md) | Orders to alter a busy tablet piled up. | fixed |
@@ -441,6 +441,19 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B599](2599-b599-the-healthy-drain-had-two-large-files.md) | The healthy drain of the test of alerts had two large files. | fixed |
 | [B600](2600-b600-a-leaders-pause-was-counted-twice.md) | A leader's pause was counted twice, and cells expired early. | fixed |
 | [B601](2601-b601-a-damaged-gzip-file-stored-false-rows.md) | A damaged compressed file stored false rows. | fixed |
+| [B602](2602-b602-an-outage-in-a-drain-hid-sound-copies.md) | An outage during a drain hid sound copies. | fixed, but for B604 and B614 |
+| [B603](2603-b603-a-replay-of-large-cells-took-memory.md) | A replay of large cells took a server past its memory. | fixed |
+| [B604](2604-b604-the-status-drops-nodes-with-the-only-copies.md) | The status drops nodes that have the only copies. | open |
+| [B605](2605-b605-a-fence-was-stuck-once-its-mark-was-lost.md) | A dead server's tablets stayed unserved after an outside etcd was put right. | fixed |
+| [B606](2606-b606-a-damaged-parquet-dictionary-was-imported.md) | A damaged Parquet dictionary was imported. | fixed |
+| [B607](2607-b607-a-padded-compressed-file-was-called-damaged.md) | A compressed file with zeros after its end was called damaged. | fixed |
+| [B608](2608-b608-an-offset-is-believed-on-no-evidence.md) | An inherited offset is believed on no evidence. | fixed |
+| [B609](2609-b609-an-upgraded-bridge-compares-for-minutes.md) | An upgraded Kafka bridge compares for minutes. | fixed, at the cost of B582 |
+| [B610](2610-b610-leftovers-put-back-deleted-readings.md) | A returning bridge puts back deleted retained readings. | fixed, but for B611 |
+| [B611](2611-b611-a-first-subscription-that-falls-behind.md) | A first subscription that falls behind puts back a deleted reading. | open |
+| [B612](2612-b612-a-failed-erasure-counted-as-done.md) | An erasure that had failed counted as done. | fixed |
+| [B613](2613-b613-a-new-leader-left-a-key-in-a-log.md) | A new leader left the key of a moved cut in a log. | fixed |
+| [B614](2614-b614-a-former-member-that-is-down-hides-copies.md) | A former member that is down hides the other copies. | open |
 
 ## From the project's own record
 

@@ -1,5 +1,7 @@
 # What the fixes cost
 
+The [last comparison](#all-the-fixes-against-010) has the cost of all the fixes together. The first is of the earliest.
+
 Four fixes lie on the paths of ordinary writes and scans: [B235](2235-b235-a-write-appeared-after-its-call.md),
 [B330](2330-b330-a-log-of-two-copies-had-no-witness.md), [B331](2331-b331-a-roll-gave-up-on-its-witnesses.md) and
 [B314](2314-b314-large-call-failed-in-part.md). This comparison measures their cost.
@@ -150,3 +152,51 @@ a segment's final mark (B460), the bound on a scan's read-ahead (B436) and the r
 | storage cores | 2.35 | 2.84 | 2.66 | 2.45 | 2.20 | 2.56 |
 
 Three servers use 5% more CPU by the medians, and more in each pair, in ranges that overlap. Three runs resolve no other cost. The later fixes of B428, B562, B566 and B567 were not timed.
+
+## All the fixes against 0.1.0
+
+Before is `57eaad95`, and after is `4722ddb3`. Later commits change only the bridges and the erasure that follows `tern compact`. The jobs and the machine were as above, and all twelve reported `ok`.
+
+| | before: 1 | 3 | 5 | after: 2 | 4 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Three servers,** at 1,998,000 readings/s | | | | | | |
+| batch p99, ms | 24 | 143 | 274 | 415 | 28 | 22 |
+| scan p99, ms | 6.1 | 5.0 | 4.7 | 5.3 | 4.5 | 4.9 |
+| CPU s per million | 3.78 | 3.33 | 3.16 | 3.48 | 3.26 | 3.43 |
+| **Sixty, warming** | | | | | | |
+| batch p99, ms | 67 | 57 | 47 | 57 | 66 | 68 |
+| scan p99, ms | 23.6 | 8.3 | 7.9 | 30.6 | 27.8 | 21.7 |
+| **Sixty, calm,** at 198,000 | | | | | | |
+| batch p99, ms | 35 | 31 | 34 | 45 | 42 | 46 |
+| scan p99, ms | 4.7 | 4.0 | 5.2 | 34.6 | 14.3 | 15.0 |
+| server cores | 5.02 | 4.67 | 4.53 | 4.81 | 4.62 | 4.66 |
+| storage cores | 1.06 | 0.91 | 0.88 | 0.92 | 0.88 | 0.87 |
+| **A zone dies** | | | | | | |
+| tablets back, s | 10.5 | 10.0 | 9.7 | 10.5 | 10.5 | 9.6 |
+| server cores | 11.9 | 10.0 | 9.8 | 12.1 | 12.0 | 10.6 |
+| **The zone is down** | | | | | | |
+| readings/s | 198,800 | 199,074 | 199,244 | 197,223 | 198,997 | 199,429 |
+| batch p99, ms | 75 | 67 | 68 | 77 | 86 | 76 |
+| scan p99, ms | 10.2 | 7.8 | 7.8 | 8.2 | 29.4 | 9.0 |
+| server cores | 5.83 | 5.40 | 5.65 | 6.92 | 6.85 | 6.86 |
+| storage cores | 1.39 | 1.31 | 1.38 | 2.38 | 2.27 | 2.30 |
+
+- Three servers show no cost that three runs resolve, and nor does the time for which a zone's tablets are away.
+- **Sixty calm servers answer more slowly, on the same CPU.** By the medians the p99 of scans has gone from 4.7 to 15 ms, which misses its goal, and that of batches from 34 to 45. Every run after is above every run before.
+  The cause has not been sought. Such tails first show in the third comparison, at both of its commits.
+- With a zone down the servers use 21% more CPU and the storage nodes 67% more, and the p99 of batches is 13% higher.
+
+The README's other two workloads ran in the same way, with `25845031` as the later commit. All twelve reported `ok`, and held their rates.
+
+| | before: 1 | 3 | 5 | after: 2 | 4 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **2,000 tablets a server, cold caches** | | | | | | |
+| batch p99, ms | 20 | 20 | 22 | 22 | 19 | 23 |
+| scan p99, ms | 7.4 | 7.3 | 8.4 | 9.6 | 7.5 | 10.3 |
+| CPU s per million | 11.5 | 11.1 | 12.0 | 12.4 | 11.2 | 11.9 |
+| **Text keys, through the Bigtable API** | | | | | | |
+| batch p99, ms | 26 | 27 | 27 | 27 | 26 | 28 |
+| scan p99, ms | 13.9 | 13.9 | 14.1 | 13.6 | 16.0 | 13.5 |
+| CPU s per million | 23.7 | 24.9 | 23.5 | 24.0 | 21.8 | 22.5 |
+
+With cold caches the p99 of scans is higher in each pair, in ranges that overlap. Imports were not timed, though a compressed file is now read twice (B601).
