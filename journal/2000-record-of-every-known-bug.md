@@ -454,6 +454,10 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B612](2612-b612-a-failed-erasure-counted-as-done.md) | An erasure that had failed counted as done. | fixed |
 | [B613](2613-b613-a-new-leader-left-a-key-in-a-log.md) | A new leader left the key of a moved cut in a log. | fixed |
 | [B614](2614-b614-a-former-member-that-is-down-hides-copies.md) | A former member that is down hides the other copies. | open |
+| [B615](2615-b615-empty-gzip-members-were-called-damage.md) | A .gz file with a run of empty members was called damaged. | fixed |
+| [B616](2616-b616-a-parquet-page-count-shifted-a-column.md) | A Parquet page that counted too few values shifted its column. | fixed |
+| [B617](2617-b617-a-parquet-page-of-nulls-was-called-damaged.md) | A Parquet page of nulls was called damaged. | fixed, but for B618 |
+| [B618](2618-b618-a-brotli-page-of-nulls.md) | A Parquet page of nulls is called damaged under Brotli. | open |
 
 ## From the project's own record
 

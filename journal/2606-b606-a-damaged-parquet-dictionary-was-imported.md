@@ -24,4 +24,4 @@ By hand, 63 sound files of pyarrow, DuckDB, Polars and DataFusion gave the same 
 
 One more pass over each row's values, which was not timed. The rows before a damaged page are written, as before.
 Parquet has no checksum for a page's header or the footer, and many writers give pages none, so not all damage shows.
-A header that counts too few values shows only at the end of its row group. Until then that column's later values go to the wrong rows.
+A header that counts too few values still sent that column's later values to the wrong rows, which is [B616](2616-b616-a-parquet-page-count-shifted-a-column.md).

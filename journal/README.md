@@ -1022,3 +1022,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2612](2612-b612-a-failed-erasure-counted-as-done.md) B612: an erasure that had failed counted as done
 - [2613](2613-b613-a-new-leader-left-a-key-in-a-log.md) B613: a new leader left the key of a moved cut in a log
 - [2614](2614-b614-a-former-member-that-is-down-hides-copies.md) B614: a former member that is down hides the other copies
+- [2615](2615-b615-empty-gzip-members-were-called-damage.md) B615: a .gz file with a run of empty members was called damaged
+- [2616](2616-b616-a-parquet-page-count-shifted-a-column.md) B616: a Parquet page that counted too few values shifted its column
+- [2617](2617-b617-a-parquet-page-of-nulls-was-called-damaged.md) B617: a Parquet page of nulls was called damaged
+- [2618](2618-b618-a-brotli-page-of-nulls.md) B618: a Parquet page of nulls is called damaged under Brotli

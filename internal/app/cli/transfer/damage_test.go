@@ -114,3 +114,26 @@ func TestBugACompressedFilePaddedWithZerosIsCalledDamaged(t *testing.T) {
 		}
 	}
 }
+
+// B615.
+func TestBugACompressedFileWithEmptyMembersIsCalledDamaged(t *testing.T) {
+	gz := func(text string) string {
+		var member bytes.Buffer
+		w := gzip.NewWriter(&member)
+		_, err := io.WriteString(w, text)
+		testkit.Check(t, errors.Join(err, w.Close()))
+		return member.String()
+	}
+	bz2, err := os.ReadFile("testdata/readings.csv.bz2")
+	testkit.Check(t, err)
+	for ending, member := range map[string]struct{ full, empty string }{
+		".gz":  {gz(cleanReadings), gz("")},
+		".bz2": {string(bz2), "BZh9\x17\x72\x45\x38\x50\x90\x00\x00\x00\x00"},
+	} {
+		idle := strings.Repeat(member.empty, 300)
+		text, err := io.ReadAll(decompress(strings.NewReader(idle+member.full+idle+member.full+idle), ending))
+		if err != nil || string(text) != cleanReadings+cleanReadings {
+			t.Errorf("%s gave %q, %v", ending, text, err)
+		}
+	}
+}

@@ -42,7 +42,15 @@ func (r *gzipReader) beginMember() error {
 	return err
 }
 
-func (r *gzipReader) Read(p []byte) (int, error) {
+// Read passes over empty members, since callers give up after many reads of nothing.
+func (r *gzipReader) Read(p []byte) (n int, err error) {
+	for n == 0 && err == nil && len(p) > 0 {
+		n, err = r.readMember(p)
+	}
+	return n, err
+}
+
+func (r *gzipReader) readMember(p []byte) (int, error) {
 	n, err := r.member.Read(p)
 	if err != io.EOF {
 		return n, err

@@ -2,8 +2,11 @@ package transfer
 
 import (
 	"errors"
+	"fmt"
+	"io"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
 )
 
 // checkedRows reads each column's pages in turn, and so has the checksum of every one compared. The library's own reader
@@ -33,6 +36,36 @@ func (sequentialPages) SeekToRow(row int64) error {
 		return errors.ErrUnsupported
 	}
 	return nil
+}
+
+// checkCount reads a column of a row group to its end. A page that counts too few values would move all later ones to the wrong rows.
+func checkCount(chunk parquet.ColumnChunk) error {
+	reader := parquet.NewColumnChunkValueReader(chunk)
+	defer func() { _ = reader.Close() }()
+	var values int64
+	for batch := make([]parquet.Value, 256); ; {
+		n, err := reader.ReadValues(batch)
+		if values += int64(n); err == io.EOF {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	if values != chunk.NumValues() {
+		return fmt.Errorf("a column's pages and its footer differ in length: %d and %d values", values, chunk.NumValues())
+	}
+	return nil
+}
+
+// emptyOrCodec takes no bytes for no values, which is how Java writes a version 2 page of nulls.
+// The library cannot stop a wrapped codec at a page's stated size, so it is only for formats that limit their own expansion.
+type emptyOrCodec struct{ compress.Codec }
+
+func (c emptyOrCodec) Decode(dst, src []byte) ([]byte, error) {
+	if len(src) == 0 {
+		return dst[:0], nil
+	}
+	return c.Codec.Decode(dst, src)
 }
 
 // hasEveryColumn is false if a column ended early, which the library takes for the end of the row group. No checksum covers a page's count.

@@ -29,7 +29,8 @@ const (
 // numbered, mapped and resumed as lines are. It counts the rows in read, and returns how many there are.
 func (im *Import) openParquet(in io.ReaderAt, size int64, read *atomic.Int64) (_ io.ReadCloser, rows int64, err error) {
 	defer blameFile(&err)
-	file, err := parquet.OpenFile(in, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(64<<10))
+	file, err := parquet.OpenFile(in, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(64<<10),
+		parquet.FileCompressionCodecs(emptyOrCodec{&parquet.Snappy}, emptyOrCodec{&parquet.Gzip}))
 	if err != nil {
 		return nil, 0, damaged(err)
 	}
@@ -182,6 +183,11 @@ func appendColumns(columns []parquetColumn, node *parquet.Column, name []string)
 }
 
 func writeRowGroup(out io.Writer, group parquet.RowGroup, columns []parquetColumn, read *atomic.Int64) error {
+	for _, chunk := range group.ColumnChunks() {
+		if err := checkCount(chunk); err != nil {
+			return err
+		}
+	}
 	reader := checkedRows(group)
 	defer func() { _ = reader.Close() }()
 	type share struct {
