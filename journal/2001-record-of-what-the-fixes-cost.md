@@ -155,7 +155,7 @@ Three servers use 5% more CPU by the medians, and more in each pair, in ranges t
 
 ## All the fixes against 0.1.0
 
-Before is `57eaad95`, and after is `4722ddb3`. Later commits change only the bridges and the erasure that follows `tern compact`. The jobs and the machine were as above, and all twelve reported `ok`.
+Before is `57eaad95`, and after is `4722ddb3`. Later commits change only imports, the bridges and the erasure that follows `tern compact`. The jobs and the machine were as above, and all twelve reported `ok`.
 
 | | before: 1 | 3 | 5 | after: 2 | 4 | 6 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -199,4 +199,4 @@ The README's other two workloads ran in the same way, with `25845031` as the lat
 | scan p99, ms | 13.9 | 13.9 | 14.1 | 13.6 | 16.0 | 13.5 |
 | CPU s per million | 23.7 | 24.9 | 23.5 | 24.0 | 21.8 | 22.5 |
 
-With cold caches the p99 of scans is higher in each pair, in ranges that overlap. Imports were not timed, though a compressed file is now read twice (B601).
+With cold caches the p99 of scans is higher in each pair, in ranges that overlap. Imports were not timed, though a compressed file is now read twice (B601). So is a Parquet page (B616): on other cores, a million rows took 2.7 to 3.1 CPU seconds with that, and 2.7 to 3.0 without.
