@@ -395,6 +395,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [1041](1041-record-of-the-known-issues-of-0.1.0.md) The known issues of 0.1.0
 - [2000](2000-record-of-every-known-bug.md) Every known bug since 0.1.0, and its state
 - [2001](2001-record-of-what-the-fixes-cost.md) What the fixes cost: none seen in calm running, more CPU with a zone down
+- [2002](2002-record-of-the-check-after-the-fixes.md) The check after the fixes: no lost write or wrong answer on one machine, and five stalls of up to 2.13 s
 - [2083](2083-b83-drops-overtook-each-other.md) B83: drops of rows waited for a slow client's, or were overtaken without end
 
 ## Bugs, by number
