@@ -458,6 +458,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B616](2616-b616-a-parquet-page-count-shifted-a-column.md) | A Parquet page that counted too few values shifted its column. | fixed |
 | [B617](2617-b617-a-parquet-page-of-nulls-was-called-damaged.md) | A Parquet page of nulls was called damaged. | fixed, but for B618 |
 | [B618](2618-b618-a-brotli-page-of-nulls.md) | A Parquet page of nulls is called damaged under Brotli. | open |
+| [B619](2619-b619-a-server-reported-the-deadline-first.md) | The test of a siege took its own deadline for a failure. | fixed |
 
 ## From the project's own record
 

@@ -1027,3 +1027,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2616](2616-b616-a-parquet-page-count-shifted-a-column.md) B616: a Parquet page that counted too few values shifted its column
 - [2617](2617-b617-a-parquet-page-of-nulls-was-called-damaged.md) B617: a Parquet page of nulls was called damaged
 - [2618](2618-b618-a-brotli-page-of-nulls.md) B618: a Parquet page of nulls is called damaged under Brotli
+- [2619](2619-b619-a-server-reported-the-deadline-first.md) B619: the test of a siege took its own deadline for a failure

@@ -98,11 +98,12 @@ func besiege(t *testing.T, c *crowd, server local.Node) {
 // persist makes honest rounds until ctx ends. A round may be refused or broken off,
 // but what it is told must be right. It returns how long each took to get through.
 func persist(ctx context.Context, t *testing.T, round func(i int) error, passing func(error) bool) (waits []time.Duration) {
+	deadline, _ := ctx.Deadline()
 	for began := time.Now(); ctx.Err() == nil; {
 		switch err := round(len(waits)); {
 		case err == nil:
 			waits, began = append(waits, time.Since(began)), time.Now()
-		case ctx.Err() == nil && !passing(err):
+		case time.Now().Before(deadline) && !passing(err): // A server can report the deadline before ctx does.
 			t.Error(err)
 			return waits
 		}
