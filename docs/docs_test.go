@@ -55,7 +55,7 @@ var (
 )
 
 func TestLinksLeadSomewhere(t *testing.T) {
-	for _, page := range append(pages(), glob("journal/*.md")...) {
+	for _, page := range append(pages(), glob("journal/*.md", "journal/bugs/*.md")...) {
 		for _, l := range link.FindAllStringSubmatch(read(t, page), -1) {
 			target, anchor := page, l[2]
 			if l[1] != "" {

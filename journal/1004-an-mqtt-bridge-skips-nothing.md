@@ -2,8 +2,8 @@
 
 ## Problem
 
-A bridge with `--share` acknowledged the other shares' messages without writing them. That lost messages in four ways: [B179](679-b179-mqtt-shares-with-one-client-id-lose-messages.md),
-[B180](680-b180-mqtt-shares-with-different-mappings-lose-messages.md), [B185](685-b185-mqtt-shares-that-disagree-lose-messages.md) and [B191](691-b191-an-mqtt-share-at-a-broker-without-sessions.md).
+A bridge with `--share` acknowledged the other shares' messages without writing them. That lost messages in four ways: [B179](bugs/679-b179-mqtt-shares-with-one-client-id-lose-messages.md),
+[B180](bugs/680-b180-mqtt-shares-with-different-mappings-lose-messages.md), [B185](bugs/685-b185-mqtt-shares-that-disagree-lose-messages.md) and [B191](bugs/691-b191-an-mqtt-share-at-a-broker-without-sessions.md).
 After four fixes, a share still took its own session as proof that the broker had the others. It is none if the share has made that session anew and restarted, or if the broker has loaded an old copy.
 
 ## Options

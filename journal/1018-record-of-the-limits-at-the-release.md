@@ -6,7 +6,7 @@ Each aim has its latest figure. Bold ones miss, and waits are in ms. Only the ro
 
 | aim | state | shown by |
 | --- | --- | --- |
-| B157 to B166 need no person | Fixed. | The tests in entries [657](657-b157-stale-names-stopped-a-client.md) to [666](666-b166-long-refusals-lost-their-reason.md) |
+| B157 to B166 need no person | Fixed. | The tests in entries [657](bugs/657-b157-stale-names-stopped-a-client.md) to [666](bugs/666-b166-long-refusals-lost-their-reason.md) |
 | A connection belongs to a node's identity | Done. | `TestAClientOutlastsStaleNames`, `TestAWriteEndsSoonIfItsServerReturnsAtANewAddress` |
 | `/healthz` is ok only if the node serves | Done. | `TestAMovedStoreIsHealthyOnlyWhenItServes` |
 | A check says when the next node may restart | `tern safe-to-stop`. | `TestANodeIsSafeToStopOnlyIfTheOthersCanDoWithoutIt` |

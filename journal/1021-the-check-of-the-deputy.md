@@ -1,6 +1,6 @@
 # The check of the deputy
 
-The fix of [B193](693-b193-a-silent-relay-in-a-large-cluster.md), checked by someone who wrote none of it.
+The fix of [B193](bugs/693-b193-a-silent-relay-in-a-large-cluster.md), checked by someone who wrote none of it.
 
 ## A slow relay caused a storm of questions
 

@@ -62,7 +62,7 @@ The cause was not found. The copy costs 13% more CPU. Three guesses did not expl
 
 ## The fix of B194
 
-A reader who wrote none of [it](694-b194-a-round-stays-one-answer-behind.md) found no fault. It changes only when the leader looks at the answers, and which failure it names.
+A reader who wrote none of [it](bugs/694-b194-a-round-stays-one-answer-behind.md) found no fault. It changes only when the leader looks at the answers, and which failure it names.
 A point still needs parts of its own round that cover every key of the tables, which are read after the parts. The age still counts from before the first order.
 So no point can lack a write through it, and no age understate. Its test and two near it passed 30 times under the race detector. Without the fix its test failed three times of three.
 Tables that are made faster than the servers answer still put a point off, so its line stays in the known issues.
@@ -79,4 +79,4 @@ Tables that are made faster than the servers answer still put a point off, so it
 | A runbook, run as written | `TestTheOffsiteRunbook` |
 | Planted bugs, and a second reader | [983](983-the-check-of-the-offsite-copy.md) |
 
-Still absent: partial points, a command that reads the copy through, a pause of the leader at every step, and a way to give up a lost log ([B198](698-b198-a-lost-offsite-log-cannot-be-given-up.md)).
+Still absent: partial points, a command that reads the copy through, a pause of the leader at every step, and a way to give up a lost log ([B198](bugs/698-b198-a-lost-offsite-log-cannot-be-given-up.md)).

@@ -9,456 +9,456 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [B199](2199-b199-a-refill-skipped-a-file.md) | With `--replaceable-disks`, a new disk is confirmed without a file whose third copy was still arriving. | fixed |
-| [B200](2200-b200-a-refill-skipped-an-open-log.md) | Likewise, without a paused server's open log. | fixed |
-| [B201](2201-b201-safe-to-stop-let-the-last-copy-go.md) | `safe-to-stop` lets the node with a file's only copy go. | fixed |
-| [B202](2202-b202-pre-upgrade-folder.md) | `recover-master` on a folder from before an upgrade loses later tables and rows. | fixed |
-| [B203](2203-b203-acknowledged-with-no-saved-copy.md) | A table is acknowledged with no saved copy, and lost with the masters (K8). | fixed |
-| [B204](2204-b204-points-needed-a-left-folder.md) | Confirmed points need a folder that the manual lets one delete. | fixed |
-| [B205](2205-b205-a-left-copy-lost-its-pin.md) | The cluster deletes a pin that a left copy needs. | fixed |
-| [B206](2206-b206-release-forgot-a-left-copy.md) | `offsite release` frees a folder that a left copy needs (K6). | fixed |
-| [B207](2207-b207-a-point-with-a-lost-file.md) | A point is confirmed though one of its files is missing or damaged (K5). | fixed |
-| [B208](2208-b208-a-page-passed-for-a-listing.md) | A proxy's page is taken for an empty listing: pinned files go, and revoked tokens return. | fixed |
-| [B209](2209-b209-a-listing-out-of-order.md) | A bucket that lists out of order restores an older point. Shown with a mock. | fixed |
-| [B210](2210-b210-drop-under-way-emptied-a-protected-table.md) | A drop takes rows that were written after the table was protected (K13). | fixed |
-| [B211](2211-b211-settings-undid-each-other.md) | Two `tern settings` at once undo each other. | fixed |
-| [B212](2212-b212-settings-had-no-stamp.md) | An acknowledged setting vanishes in a recovery (K9). | fixed |
-| [B213](2213-b213-wrong-folders-were-confirmed.md) | With `--replaceable-disks`, a rollout to wrong folders and back loses rows (K11). | fixed, but for B466 |
-| [B214](2214-b214-former-savers-copy.md) | `recover-master` takes a stale copy of the records if the newer ones start late, and a table is gone. | fixed |
-| [B215](2215-b215-unread-notes-lost-a-write.md) | A witness that cannot read its notes reports none, and a seal drops a write. | fixed |
-| [B216](2216-b216-check-counted-an-unfinished-copy.md) | `tern check` counts an unfinished copy as whole. | fixed |
-| [B217](2217-b217-killed-recover-master.md) | A killed `recover-master` leaves a master that deletes files with nobody's confirmation. | fixed |
-| [B218](2218-b218-two-copies-in-one-place.md) | Of two `copy-out`s to one folder, one succeeds and leaves the other's backup there. | fixed |
+| [B199](bugs/2199-b199-a-refill-skipped-a-file.md) | With `--replaceable-disks`, a new disk is confirmed without a file whose third copy was still arriving. | fixed |
+| [B200](bugs/2200-b200-a-refill-skipped-an-open-log.md) | Likewise, without a paused server's open log. | fixed |
+| [B201](bugs/2201-b201-safe-to-stop-let-the-last-copy-go.md) | `safe-to-stop` lets the node with a file's only copy go. | fixed |
+| [B202](bugs/2202-b202-pre-upgrade-folder.md) | `recover-master` on a folder from before an upgrade loses later tables and rows. | fixed |
+| [B203](bugs/2203-b203-acknowledged-with-no-saved-copy.md) | A table is acknowledged with no saved copy, and lost with the masters (K8). | fixed |
+| [B204](bugs/2204-b204-points-needed-a-left-folder.md) | Confirmed points need a folder that the manual lets one delete. | fixed |
+| [B205](bugs/2205-b205-a-left-copy-lost-its-pin.md) | The cluster deletes a pin that a left copy needs. | fixed |
+| [B206](bugs/2206-b206-release-forgot-a-left-copy.md) | `offsite release` frees a folder that a left copy needs (K6). | fixed |
+| [B207](bugs/2207-b207-a-point-with-a-lost-file.md) | A point is confirmed though one of its files is missing or damaged (K5). | fixed |
+| [B208](bugs/2208-b208-a-page-passed-for-a-listing.md) | A proxy's page is taken for an empty listing: pinned files go, and revoked tokens return. | fixed |
+| [B209](bugs/2209-b209-a-listing-out-of-order.md) | A bucket that lists out of order restores an older point. Shown with a mock. | fixed |
+| [B210](bugs/2210-b210-drop-under-way-emptied-a-protected-table.md) | A drop takes rows that were written after the table was protected (K13). | fixed |
+| [B211](bugs/2211-b211-settings-undid-each-other.md) | Two `tern settings` at once undo each other. | fixed |
+| [B212](bugs/2212-b212-settings-had-no-stamp.md) | An acknowledged setting vanishes in a recovery (K9). | fixed |
+| [B213](bugs/2213-b213-wrong-folders-were-confirmed.md) | With `--replaceable-disks`, a rollout to wrong folders and back loses rows (K11). | fixed, but for B466 |
+| [B214](bugs/2214-b214-former-savers-copy.md) | `recover-master` takes a stale copy of the records if the newer ones start late, and a table is gone. | fixed |
+| [B215](bugs/2215-b215-unread-notes-lost-a-write.md) | A witness that cannot read its notes reports none, and a seal drops a write. | fixed |
+| [B216](bugs/2216-b216-check-counted-an-unfinished-copy.md) | `tern check` counts an unfinished copy as whole. | fixed |
+| [B217](bugs/2217-b217-killed-recover-master.md) | A killed `recover-master` leaves a master that deletes files with nobody's confirmation. | fixed |
+| [B218](bugs/2218-b218-two-copies-in-one-place.md) | Of two `copy-out`s to one folder, one succeeds and leaves the other's backup there. | fixed |
 
 ## Lost data: bridges, imports and commands
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [B219](2219-b219-offsets-of-a-remade-topic.md) | Old offsets land on a remade topic, and skip most of it. | fixed |
-| [B220](2220-b220-a-partitions-former-owner.md) | A partition's former owner writes over its new owner's values. | fixed |
-| [B221](2221-b221-a-woken-bridge.md) | A frozen bridge wakes, and writes old values over new ones. | fixed |
-| [B222](2222-b222-a-further-filter.md) | Adding a filter strands the queued messages. | fixed |
-| [B223](2223-b223-retained-messages.md) | Retained messages replace later ones. | fixed |
-| [B224](2224-b224-two-bridges-one-session.md) | Two bridges with the same flags fight for the session, and lose later values. | fixed |
-| [B225](2225-b225-a-standby-that-is-behind.md) | A standby undoes deletes and corrections for good (K18). | fixed, but for B426, B427 and B492 |
-| [B226](2226-b226-a-replays-order.md) | A replay lets an older value win. | fixed |
-| [B227](2227-b227-protected-beside-set.md) | `alter --protected --set` deletes history past the protection. | fixed |
-| [B228](2228-b228-age-limit-wiped-a-table.md) | An age limit wipes fresh sums, and `age=6m` a table. The warning comes afterwards. | fixed |
-| [B229](2229-b229-resumed-import-missed-dropped-rows.md) | A resumed import succeeds with rows missing (K14). | fixed |
-| [B230](2230-b230-time-column-ignored.md) | An import ignores the file's time and its flags, so an older reading wins. | fixed |
-| [B231](2231-b231-a-resumed-copy-in-lacked-rows.md) | A resumed `copy-in` counts rows that have been dropped. | fixed |
+| [B219](bugs/2219-b219-offsets-of-a-remade-topic.md) | Old offsets land on a remade topic, and skip most of it. | fixed |
+| [B220](bugs/2220-b220-a-partitions-former-owner.md) | A partition's former owner writes over its new owner's values. | fixed |
+| [B221](bugs/2221-b221-a-woken-bridge.md) | A frozen bridge wakes, and writes old values over new ones. | fixed |
+| [B222](bugs/2222-b222-a-further-filter.md) | Adding a filter strands the queued messages. | fixed |
+| [B223](bugs/2223-b223-retained-messages.md) | Retained messages replace later ones. | fixed |
+| [B224](bugs/2224-b224-two-bridges-one-session.md) | Two bridges with the same flags fight for the session, and lose later values. | fixed |
+| [B225](bugs/2225-b225-a-standby-that-is-behind.md) | A standby undoes deletes and corrections for good (K18). | fixed, but for B426, B427 and B492 |
+| [B226](bugs/2226-b226-a-replays-order.md) | A replay lets an older value win. | fixed |
+| [B227](bugs/2227-b227-protected-beside-set.md) | `alter --protected --set` deletes history past the protection. | fixed |
+| [B228](bugs/2228-b228-age-limit-wiped-a-table.md) | An age limit wipes fresh sums, and `age=6m` a table. The warning comes afterwards. | fixed |
+| [B229](bugs/2229-b229-resumed-import-missed-dropped-rows.md) | A resumed import succeeds with rows missing (K14). | fixed |
+| [B230](bugs/2230-b230-time-column-ignored.md) | An import ignores the file's time and its flags, so an older reading wins. | fixed |
+| [B231](bugs/2231-b231-a-resumed-copy-in-lacked-rows.md) | A resumed `copy-in` counts rows that have been dropped. | fixed |
 
 ## Wrong answers
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [B232](2232-b232-parquet-wide-deltas.md) | 99 of 100 integers from a DuckDB file are stored wrongly. | fixed |
-| [B233](2233-b233-python-repeated-a-large-row.md) | With a row of over 4 MiB, Google's Python client gets a row twice, or fails. | fixed |
-| [B234](2234-b234-refused-but-written.md) | HTTP says "not written" of a row that is. | fixed |
-| [B235](2235-b235-a-write-appeared-after-its-call.md) | A cancelled write appears after its call has returned. | fixed; B353 is its cost |
-| [B236](2236-b236-refused-forget-store-acted.md) | A refused `forget-store` acts all the same, and can let old rows be read. | fixed |
-| [B237](2237-b237-unserved-tablets-counted-as-served.md) | Unserved tablets count as served, so the critical alert cannot fire. | fixed |
-| [B238](2238-b238-a-dead-master-counted.md) | A dead master counts towards the quorum in `safe-to-stop` and `remove-master`. | fixed |
-| [B239](2239-b239-compact-did-nothing.md) | `tern compact` reports success, and leaves deleted data. | fixed |
-| [B240](2240-b240-parquet-export-index.md) | An export's page index hides rows from other readers. | fixed |
-| [B241](2241-b241-interval-taken-for-offset.md) | `17:00-18:00` is read as a time with an offset of 18 hours. | fixed |
-| [B242](2242-b242-separator-in-device.md) | The device `bus#7` is mixed into `bus`. | fixed |
-| [B243](2243-b243-last-day-bounds.md) | The manual's bounds put imported readings in the wrong day. | fixed |
-| [B244](2244-b244-thousands-point.md) | A European `1.234` is stored as a fraction. | fixed |
-| [B245](2245-b245-totals-and-headers-as-rows.md) | Totals and second headers become rows (K26). | partly fixed; the rest is given up |
-| [B246](2246-b246-parquet-values.md) | FLOAT16, 24:00 and very late times are stored as something else. | fixed |
-| [B247](2247-b247-column-case.md) | One field goes to different columns from different formats. | fixed |
-| [B248](2248-b248-text-came-back-as-hex.md) | One special space turns a text's letters into hex. | fixed |
-| [B249](2249-b249-a-misspelt-family-narrowed-an-answer.md) | A misspelt family gives fewer rows, and 200. | fixed |
-| [B250](2250-b250-http-took-an-expired-cell.md) | HTTP acknowledges a cell that has expired. | fixed |
-| [B251](2251-b251-a-backup-lost-the-size-limit.md) | A restored table loses its size limit and its Bloom setting. | fixed |
-| [B252](2252-b252-client-followed-an-older-image.md) | A running client follows a slightly older image of the cluster (K21). | fixed |
-| [B253](2253-b253-samples-left-out-a-slow-server.md) | Samples count a slow server's rows as none (K30). | fixed |
-| [B254](2254-b254-a-plot-left-out-columns.md) | A plot silently leaves out columns. | fixed |
-| [B255](2255-b255-a-mean-outside-its-bounds.md) | A mean is shown outside its own minimum and maximum. | fixed |
-| [B256](2256-b256-a-drain-was-called-an-outage.md) | The status calls a healthy drain an outage. | fixed |
+| [B232](bugs/2232-b232-parquet-wide-deltas.md) | 99 of 100 integers from a DuckDB file are stored wrongly. | fixed |
+| [B233](bugs/2233-b233-python-repeated-a-large-row.md) | With a row of over 4 MiB, Google's Python client gets a row twice, or fails. | fixed |
+| [B234](bugs/2234-b234-refused-but-written.md) | HTTP says "not written" of a row that is. | fixed |
+| [B235](bugs/2235-b235-a-write-appeared-after-its-call.md) | A cancelled write appears after its call has returned. | fixed; B353 is its cost |
+| [B236](bugs/2236-b236-refused-forget-store-acted.md) | A refused `forget-store` acts all the same, and can let old rows be read. | fixed |
+| [B237](bugs/2237-b237-unserved-tablets-counted-as-served.md) | Unserved tablets count as served, so the critical alert cannot fire. | fixed |
+| [B238](bugs/2238-b238-a-dead-master-counted.md) | A dead master counts towards the quorum in `safe-to-stop` and `remove-master`. | fixed |
+| [B239](bugs/2239-b239-compact-did-nothing.md) | `tern compact` reports success, and leaves deleted data. | fixed |
+| [B240](bugs/2240-b240-parquet-export-index.md) | An export's page index hides rows from other readers. | fixed |
+| [B241](bugs/2241-b241-interval-taken-for-offset.md) | `17:00-18:00` is read as a time with an offset of 18 hours. | fixed |
+| [B242](bugs/2242-b242-separator-in-device.md) | The device `bus#7` is mixed into `bus`. | fixed |
+| [B243](bugs/2243-b243-last-day-bounds.md) | The manual's bounds put imported readings in the wrong day. | fixed |
+| [B244](bugs/2244-b244-thousands-point.md) | A European `1.234` is stored as a fraction. | fixed |
+| [B245](bugs/2245-b245-totals-and-headers-as-rows.md) | Totals and second headers become rows (K26). | partly fixed; the rest is given up |
+| [B246](bugs/2246-b246-parquet-values.md) | FLOAT16, 24:00 and very late times are stored as something else. | fixed |
+| [B247](bugs/2247-b247-column-case.md) | One field goes to different columns from different formats. | fixed |
+| [B248](bugs/2248-b248-text-came-back-as-hex.md) | One special space turns a text's letters into hex. | fixed |
+| [B249](bugs/2249-b249-a-misspelt-family-narrowed-an-answer.md) | A misspelt family gives fewer rows, and 200. | fixed |
+| [B250](bugs/2250-b250-http-took-an-expired-cell.md) | HTTP acknowledges a cell that has expired. | fixed |
+| [B251](bugs/2251-b251-a-backup-lost-the-size-limit.md) | A restored table loses its size limit and its Bloom setting. | fixed |
+| [B252](bugs/2252-b252-client-followed-an-older-image.md) | A running client follows a slightly older image of the cluster (K21). | fixed |
+| [B253](bugs/2253-b253-samples-left-out-a-slow-server.md) | Samples count a slow server's rows as none (K30). | fixed |
+| [B254](bugs/2254-b254-a-plot-left-out-columns.md) | A plot silently leaves out columns. | fixed |
+| [B255](bugs/2255-b255-a-mean-outside-its-bounds.md) | A mean is shown outside its own minimum and maximum. | fixed |
+| [B256](bugs/2256-b256-a-drain-was-called-an-outage.md) | The status calls a healthy drain an outage. | fixed |
 
 ## Crashes and security
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [B257](2257-b257-a-negative-look-up.md) | A reader's one request kills the catalog's server. | fixed |
-| [B258](2258-b258-a-list-skipped-the-checks.md) | A writer's one request kills a server. | fixed |
-| [B259](2259-b259-silent-connections-ended-a-master.md) | Silent connections end a master that may open 4,096 files. | fixed |
-| [B260](2260-b260-revoked-token-went-on-reading.md) | A revoked token goes on reading (K31). | fixed, but for B453 |
-| [B261](2261-b261-empty-token-file.md) | An empty `--token-file` silently acts as the admin. | fixed |
-| [B262](2262-b262-cancellations-filled.md) | One request stops a server from taking anybody's cancellations. | fixed |
-| [B263](2263-b263-requests-swelled-before-rights.md) | Requests swell to gigabytes before rights are judged. | fixed |
-| [B264](2264-b264-errors-quoted-long-names.md) | An error quotes a whole long name. | fixed |
-| [B265](2265-b265-http-reads-took-memory.md) | One HTTP read takes a server past its memory. | fixed |
-| [B266](2266-b266-merges-of-large-cells.md) | So does a merge of large cells. | fixed |
-| [B267](2267-b267-a-backlogs-memory.md) | A backlog takes a bridge past its memory. | fixed |
-| [B268](2268-b268-long-instance-names.md) | Long instance names fill the room for all tables' definitions. | fixed |
-| [B269](2269-b269-export-formulas.md) | A CSV export's text runs as formulas. | fixed |
-| [B270](2270-b270-dead-letters-never-expired.md) | Dead letters keep expired readings for good. | fixed, but for B510 |
-| [B271](2271-b271-limited-token-blocked-http.md) | A limited token makes others' HTTP reads fail. | fixed |
-| [B272](2272-b272-refunds-lifted-the-limit.md) | Refunds let a token store hundreds of times its limit. | fixed |
-| [B273](2273-b273-predicates-read-for-free.md) | What a predicate reads is not charged. | fixed |
-| [B274](2274-b274-table-size-guessed.md) | A table's size is guessed, so it passes its limit fourfold, or is refused far below it. | fixed |
-| [B275](2275-b275-ways-past-a-size-limit.md) | Other ways past a size limit (K34). | fixed |
+| [B257](bugs/2257-b257-a-negative-look-up.md) | A reader's one request kills the catalog's server. | fixed |
+| [B258](bugs/2258-b258-a-list-skipped-the-checks.md) | A writer's one request kills a server. | fixed |
+| [B259](bugs/2259-b259-silent-connections-ended-a-master.md) | Silent connections end a master that may open 4,096 files. | fixed |
+| [B260](bugs/2260-b260-revoked-token-went-on-reading.md) | A revoked token goes on reading (K31). | fixed, but for B453 |
+| [B261](bugs/2261-b261-empty-token-file.md) | An empty `--token-file` silently acts as the admin. | fixed |
+| [B262](bugs/2262-b262-cancellations-filled.md) | One request stops a server from taking anybody's cancellations. | fixed |
+| [B263](bugs/2263-b263-requests-swelled-before-rights.md) | Requests swell to gigabytes before rights are judged. | fixed |
+| [B264](bugs/2264-b264-errors-quoted-long-names.md) | An error quotes a whole long name. | fixed |
+| [B265](bugs/2265-b265-http-reads-took-memory.md) | One HTTP read takes a server past its memory. | fixed |
+| [B266](bugs/2266-b266-merges-of-large-cells.md) | So does a merge of large cells. | fixed |
+| [B267](bugs/2267-b267-a-backlogs-memory.md) | A backlog takes a bridge past its memory. | fixed |
+| [B268](bugs/2268-b268-long-instance-names.md) | Long instance names fill the room for all tables' definitions. | fixed |
+| [B269](bugs/2269-b269-export-formulas.md) | A CSV export's text runs as formulas. | fixed |
+| [B270](bugs/2270-b270-dead-letters-never-expired.md) | Dead letters keep expired readings for good. | fixed, but for B510 |
+| [B271](bugs/2271-b271-limited-token-blocked-http.md) | A limited token makes others' HTTP reads fail. | fixed |
+| [B272](bugs/2272-b272-refunds-lifted-the-limit.md) | Refunds let a token store hundreds of times its limit. | fixed |
+| [B273](bugs/2273-b273-predicates-read-for-free.md) | What a predicate reads is not charged. | fixed |
+| [B274](bugs/2274-b274-table-size-guessed.md) | A table's size is guessed, so it passes its limit fourfold, or is refused far below it. | fixed |
+| [B275](bugs/2275-b275-ways-past-a-size-limit.md) | Other ways past a size limit (K34). | fixed |
 
 ## Outages and hangs
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [B276](2276-b276-a-storage-node-started-slowly.md) | A storage node takes minutes to start (very likely K37). | fixed |
-| [B277](2277-b277-a-server-that-missed-the-bucket.md) | A server that cannot reach the bucket keeps its tablets. | fixed |
-| [B278](2278-b278-probes-were-too-small.md) | So does one that loses large packets. | fixed |
-| [B279](2279-b279-a-store-refused-a-new-address.md) | A storage node at a new address exits. | fixed, but for B591 |
-| [B280](2280-b280-a-standby-master-stopped-the-cluster.md) | Restarting a master that does not lead stops all service. | fixed |
-| [B281](2281-b281-waiting-masters-refused-forget-disk.md) | Masters that wait over new disks refuse the command that confirms them. | fixed |
-| [B282](2282-b282-http-writes-failed-through-proxies.md) | HTTP writes fail through a balancer, as the chart has, and through some proxies. | fixed |
-| [B283](2283-b283-uploads-cut-each-other-off.md) | Steady uploads are cut off. | fixed |
-| [B284](2284-b284-http-writers-stalled.md) | HTTP writers of the same rows stall for seconds. | fixed |
-| [B285](2285-b285-expired-messages-stopped-a-bridge.md) | 1,500 expired readings stop a bridge at every start. | fixed |
-| [B286](2286-b286-a-remade-topic-was-never-read.md) | A remade topic is never read, and a new partition only after five minutes. | fixed |
-| [B287](2287-b287-a-slow-or-large-fetch.md) | A slow or large fetch is repeated for ever. | fixed |
-| [B288](2288-b288-a-removed-filter.md) | A filter that was removed still writes rows, and can stop the bridge. | fixed |
-| [B289](2289-b289-requests-cut-off-at-two-seconds.md) | Requests to a bucket are cancelled at 2 s. | fixed |
-| [B290](2290-b290-a-narrow-link.md) | Over a narrow link, an off-site copy or a restore never ends. | fixed |
-| [B291](2291-b291-a-full-node-stopped-moves.md) | One full node stops all moves and drains, so new nodes do not help. | fixed |
-| [B292](2292-b292-a-drop-made-no-room.md) | Dropping rows frees nothing on small, full disks. | fixed |
-| [B293](2293-b293-up-took-too-much-log.md) | `tern up` takes more log than it can recover. | fixed |
-| [B294](2294-b294-a-frozen-writer-blocked-a-repair.md) | A frozen server keeps a file at one copy. | fixed |
-| [B295](2295-b295-a-missing-open-segment.md) | A missing copy of an open segment is not rebuilt. | fixed |
-| [B296](2296-b296-a-drop-waited-for-good.md) | A drop waits for a merge that never comes. | fixed |
-| [B297](2297-b297-an-age-limit-stopped-writes.md) | Setting an age limit stops writes. | fixed |
-| [B298](2298-b298-a-delete-read-the-whole-row.md) | A small delete holds a wide row for many seconds. | fixed |
-| [B299](2299-b299-a-scan-failed-at-dead-rows.md) | A scan cannot get past a long stretch of deleted rows. | fixed |
-| [B300](2300-b300-fenced-in-turn.md) | Servers that are cut off together are fenced one after the other. | fixed |
-| [B301](2301-b301-added-stores-called-wiped.md) | After `recover-master`, whole disks are called wiped. | fixed |
-| [B302](2302-b302-the-first-masters-folder-did-not-recover.md) | `recover-master` by the manual gives no serving cluster (K41). | fixed |
-| [B303](2303-b303-masters-that-join-together.md) | Of two masters that join together, one exits. | fixed |
+| [B276](bugs/2276-b276-a-storage-node-started-slowly.md) | A storage node takes minutes to start (very likely K37). | fixed |
+| [B277](bugs/2277-b277-a-server-that-missed-the-bucket.md) | A server that cannot reach the bucket keeps its tablets. | fixed |
+| [B278](bugs/2278-b278-probes-were-too-small.md) | So does one that loses large packets. | fixed |
+| [B279](bugs/2279-b279-a-store-refused-a-new-address.md) | A storage node at a new address exits. | fixed, but for B591 |
+| [B280](bugs/2280-b280-a-standby-master-stopped-the-cluster.md) | Restarting a master that does not lead stops all service. | fixed |
+| [B281](bugs/2281-b281-waiting-masters-refused-forget-disk.md) | Masters that wait over new disks refuse the command that confirms them. | fixed |
+| [B282](bugs/2282-b282-http-writes-failed-through-proxies.md) | HTTP writes fail through a balancer, as the chart has, and through some proxies. | fixed |
+| [B283](bugs/2283-b283-uploads-cut-each-other-off.md) | Steady uploads are cut off. | fixed |
+| [B284](bugs/2284-b284-http-writers-stalled.md) | HTTP writers of the same rows stall for seconds. | fixed |
+| [B285](bugs/2285-b285-expired-messages-stopped-a-bridge.md) | 1,500 expired readings stop a bridge at every start. | fixed |
+| [B286](bugs/2286-b286-a-remade-topic-was-never-read.md) | A remade topic is never read, and a new partition only after five minutes. | fixed |
+| [B287](bugs/2287-b287-a-slow-or-large-fetch.md) | A slow or large fetch is repeated for ever. | fixed |
+| [B288](bugs/2288-b288-a-removed-filter.md) | A filter that was removed still writes rows, and can stop the bridge. | fixed |
+| [B289](bugs/2289-b289-requests-cut-off-at-two-seconds.md) | Requests to a bucket are cancelled at 2 s. | fixed |
+| [B290](bugs/2290-b290-a-narrow-link.md) | Over a narrow link, an off-site copy or a restore never ends. | fixed |
+| [B291](bugs/2291-b291-a-full-node-stopped-moves.md) | One full node stops all moves and drains, so new nodes do not help. | fixed |
+| [B292](bugs/2292-b292-a-drop-made-no-room.md) | Dropping rows frees nothing on small, full disks. | fixed |
+| [B293](bugs/2293-b293-up-took-too-much-log.md) | `tern up` takes more log than it can recover. | fixed |
+| [B294](bugs/2294-b294-a-frozen-writer-blocked-a-repair.md) | A frozen server keeps a file at one copy. | fixed |
+| [B295](bugs/2295-b295-a-missing-open-segment.md) | A missing copy of an open segment is not rebuilt. | fixed |
+| [B296](bugs/2296-b296-a-drop-waited-for-good.md) | A drop waits for a merge that never comes. | fixed |
+| [B297](bugs/2297-b297-an-age-limit-stopped-writes.md) | Setting an age limit stops writes. | fixed |
+| [B298](bugs/2298-b298-a-delete-read-the-whole-row.md) | A small delete holds a wide row for many seconds. | fixed |
+| [B299](bugs/2299-b299-a-scan-failed-at-dead-rows.md) | A scan cannot get past a long stretch of deleted rows. | fixed |
+| [B300](bugs/2300-b300-fenced-in-turn.md) | Servers that are cut off together are fenced one after the other. | fixed |
+| [B301](bugs/2301-b301-added-stores-called-wiped.md) | After `recover-master`, whole disks are called wiped. | fixed |
+| [B302](bugs/2302-b302-the-first-masters-folder-did-not-recover.md) | `recover-master` by the manual gives no serving cluster (K41). | fixed |
+| [B303](bugs/2303-b303-masters-that-join-together.md) | Of two masters that join together, one exits. | fixed |
 
 ## Other broken promises, refusals and tests
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [B304](2304-b304-parquet-large-cell.md) | An exported cell of 80 MiB cannot be imported. | fixed |
-| [B305](2305-b305-exported-sum-refused.md) | Nor can some exported sums. | fixed |
-| [B306](2306-b306-sound-parquet-refused.md) | Sound Parquet files are called damaged. | fixed |
-| [B307](2307-b307-reading-taken-for-header.md) | A reading is taken for a header, and all below it are refused. | fixed |
-| [B308](2308-b308-ordinary-files-refused.md) | Bare CR, UTF-16 and some titles are refused. | fixed |
-| [B309](2309-b309-day-of-a-clock-change.md) | So is a date on which the clocks change at midnight. | fixed |
-| [B310](2310-b310-import-wrong-causes.md) | An import's messages name the wrong cause. | fixed |
-| [B311](2311-b311-repairs-overran-a-capacity.md) | Repairs take a node to twice its `--capacity`. | fixed |
-| [B312](2312-b312-two-drains.md) | Two drains at once are both accepted, and one cannot end. | fixed |
-| [B313](2313-b313-inherited-debt.md) | A new token has the debt of an old one of its name. | fixed |
-| [B314](2314-b314-large-call-failed-in-part.md) | A limited token's large call fails in part. | fixed |
-| [B315](2315-b315-errors-hid-the-limit.md) | Errors hide the limit that caused them. | fixed |
-| [B316](2316-b316-joined-binary-header.md) | A binary header with joined values is refused. | fixed |
+| [B304](bugs/2304-b304-parquet-large-cell.md) | An exported cell of 80 MiB cannot be imported. | fixed |
+| [B305](bugs/2305-b305-exported-sum-refused.md) | Nor can some exported sums. | fixed |
+| [B306](bugs/2306-b306-sound-parquet-refused.md) | Sound Parquet files are called damaged. | fixed |
+| [B307](bugs/2307-b307-reading-taken-for-header.md) | A reading is taken for a header, and all below it are refused. | fixed |
+| [B308](bugs/2308-b308-ordinary-files-refused.md) | Bare CR, UTF-16 and some titles are refused. | fixed |
+| [B309](bugs/2309-b309-day-of-a-clock-change.md) | So is a date on which the clocks change at midnight. | fixed |
+| [B310](bugs/2310-b310-import-wrong-causes.md) | An import's messages name the wrong cause. | fixed |
+| [B311](bugs/2311-b311-repairs-overran-a-capacity.md) | Repairs take a node to twice its `--capacity`. | fixed |
+| [B312](bugs/2312-b312-two-drains.md) | Two drains at once are both accepted, and one cannot end. | fixed |
+| [B313](bugs/2313-b313-inherited-debt.md) | A new token has the debt of an old one of its name. | fixed |
+| [B314](bugs/2314-b314-large-call-failed-in-part.md) | A limited token's large call fails in part. | fixed |
+| [B315](bugs/2315-b315-errors-hid-the-limit.md) | Errors hide the limit that caused them. | fixed |
+| [B316](bugs/2316-b316-joined-binary-header.md) | A binary header with joined values is refused. | fixed |
 
 ## Found since
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [B317](2317-b317-a-repeated-init.md) | A repeated `tern init` restored the first attempt's point. | fixed |
-| [B318](2318-b318-cut-xz-imported.md) | An xz file that was cut short was imported with success. | fixed |
-| [B319](2319-b319-two-exports-one-file.md) | Two exports wrote one file. | fixed |
-| [B320](2320-b320-binary-keys-merged.md) | Binary keys lost bytes that look like spaces. | fixed |
-| [B321](2321-b321-http-csv-timestamps.md) | Some of HTTP's CSV could not be imported. | fixed |
-| [B322](2322-b322-imports-overwrote-each-other.md) | Imports that ran side by side overwrote each other. | fixed |
-| [B323](2323-b323-a-scan-from-node-ended-early.md) | A scan by Google's Node client ended early with no error. | fixed |
-| [B324](2324-b324-an-expected-failure-excused-anything.md) | An expected failure excused any failure. | fixed |
-| [B325](2325-b325-a-killed-brokers-old-queue.md) | A killed broker's old queue undid corrections. | fixed, but for B426 and B427 |
-| [B326](2326-b326-two-mappings-one-group.md) | Two Kafka bridges with different mappings each wrote half. | fixed |
-| [B327](2327-b327-a-bridge-outlived-its-table.md) | A bridge wrote to a later table of its table's name. | fixed |
-| [B328](2328-b328-gateways-went-by-their-own-clocks.md) | A gateway went by its machine's clock. | fixed |
-| [B329](2329-b329-broken-csv-ended-in-a-false-value.md) | An answer in CSV that broke off ended in a false value. | fixed, but for B352 |
-| [B330](2330-b330-a-log-of-two-copies-had-no-witness.md) | A log of two copies had no witness. | fixed, with B460 |
-| [B331](2331-b331-a-roll-gave-up-on-its-witnesses.md) | A roll gave up on witnesses that were running. | fixed |
-| [B332](2332-b332-a-founding-denied-its-tables.md) | A founding from an off-site copy denied its tables. | fixed |
-| [B333](2333-b333-restored-etcd-overwrote-the-copies.md) | A restored outside etcd overwrote the saved records. | fixed |
-| [B334](2334-b334-second-recovery-undid-the-first.md) | A second recovery undid the first. | fixed |
-| [B335](2335-b335-a-silent-first-broker.md) | A Kafka bridge could not start while its first broker was frozen. | fixed |
-| [B336](2336-b336-second-header-with-a-digit.md) | A second header was missed for a digit in a name. | fixed |
-| [B337](2337-b337-latitude-times-a-thousand.md) | `--decimal comma` stored 52.521 as 52521. | fixed |
-| [B338](2338-b338-voltage-stored-as-speed.md) | The field `V` was stored in the column `v`. | fixed |
-| [B339](2339-b339-resume-undid-corrections.md) | A resumed import undid corrections. | fixed |
-| [B340](2340-b340-resume-took-another-file.md) | A resumed import took another file. | fixed |
-| [B341](2341-b341-resume-changed-the-times.md) | An import that 0.1.0 began went on with other times. | fixed |
-| [B342](2342-b342-import-resumed-while-running.md) | An import was resumed while it ran. | fixed |
-| [B343](2343-b343-streams-overwrote-each-other.md) | Imports from pipes overwrote each other. | fixed |
-| [B344](2344-b344-damaged-utf16.md) | Damaged UTF-16 was stored. | fixed |
-| [B345](2345-b345-thousands-point-by-column.md) | A point between thousands was still stored. | fixed |
-| [B346](2346-b346-reading-without-numbers.md) | A reading without numbers stopped a file. | fixed |
-| [B347](2347-b347-ordinary-names-refused.md) | `{device}-{time}` refused `truck-7`. | fixed |
-| [B348](2348-b348-delete-during-an-upgrade.md) | `tern delete` needed the right to read during an upgrade. | fixed |
-| [B349](2349-b349-version-limit-past-the-sample.md) | A limit on versions wiped history beyond its sample. | fixed |
-| [B350](2350-b350-put-took-a-date-for-1970.md) | `--timestamp 20270108` meant a time in 1970. | fixed |
-| [B351](2351-b351-import-needed-a-master.md) | An import failed while no master led. | fixed |
-| [B352](2352-b352-csv-is-cut-within-a-value.md) | An answer in CSV can be cut within a value. | partly fixed |
-| [B353](2353-b353-a-stuck-write-holds-up-its-row.md) | A write that cannot be synced holds up reads of its row. | partly fixed |
-| [B354](2354-b354-a-drop-landed-after-its-call.md) | A drop of rows landed after its call had returned. | fixed |
-| [B355](2355-b355-a-slow-leader-stops-expiry.md) | A leader with a slow link stops expiry. | fixed |
-| [B356](2356-b356-a-slow-leader-fences-nobody.md) | A leader with a slow link fences nobody. | fixed |
-| [B357](2357-b357-a-slow-disk-keeps-leading-etcd.md) | A master with a slow disk holds up recovery. | fixed |
-| [B358](2358-b358-a-slow-server-is-never-counted.md) | A count at a server with a slow link never ends. | fixed |
-| [B359](2359-b359-a-sync-skipped-arriving-tablets.md) | A sync did not audit the tablets that arrived during it. | fixed |
-| [B360](2360-b360-a-founding-denied-its-tokens.md) | A founding from an off-site copy denied its tokens. | fixed |
-| [B361](2361-b361-one-slow-connection-stopped-points.md) | One slow connection to the bucket stopped all points. | fixed |
-| [B362](2362-b362-uncommitted-change-voided-the-copies.md) | A change that was never committed voided the saved records. | fixed |
-| [B363](2363-b363-old-master-led-after-the-upgrade.md) | A paused master of version 3 led after the upgrade. | fixed |
-| [B364](2364-b364-zeroed-notes.md) | A witness whose notes read as zeros reports none. | fixed |
-| [B365](2365-b365-a-test-of-answers-ran-out-of-time.md) | A test of answers failed on busy cores. | fixed |
-| [B366](2366-b366-a-put-after-imports-was-lost.md) | A put after side-by-side imports was lost. | fixed |
-| [B367](2367-b367-one-comma-refused-sound-lines.md) | One decimal comma refused sound lines. | fixed |
-| [B368](2368-b368-a-short-reading-stopped-a-file.md) | A short reading stopped a file. | fixed |
-| [B369](2369-b369-a-mounted-etcd-folder.md) | A recovery left a master with a mounted etcd folder unable to start. | fixed |
-| [B370](2370-b370-a-recovery-revoked-all-tokens.md) | A recovery revoked all tokens over one lost disk. | fixed |
-| [B371](2371-b371-idle-connections-ended-a-master.md) | Idle connections ended a master. | fixed |
-| [B372](2372-b372-a-restart-undid-forget-disk.md) | A node's restart undid forget-disk. | fixed |
-| [B373](2373-b373-a-pause-is-measured-short.md) | Slow polls hide a part of a pause. | fixed |
-| [B374](2374-b374-one-page-of-tables.md) | Stock clients list only the first page of tables. | fixed |
-| [B375](2375-b375-an-addition-counts-twice.md) | A retried addition counts twice. | fixed, but for B475 |
-| [B376](2376-b376-a-path-is-read-as-a-byte.md) | An import reads the end of a path as a byte. | partly fixed |
-| [B377](2377-b377-a-test-of-syncs-failed-in-its-set-up.md) | A test of syncs failed by chance in its set-up. | fixed |
-| [B378](2378-b378-an-idle-tablet-is-measured-amid-noise.md) | An idle tablet's memory is measured amid other work. | partly fixed |
-| [B379](2379-b379-sync-confirmed-unread-objects.md) | `sync` confirmed a point whose objects it had not read. | fixed |
-| [B380](2380-b380-a-pin-without-claims-passed-for-unneeded.md) | A pin from 0.1.0 passed for unneeded. | fixed |
-| [B381](2381-b381-two-copies-without-conditional-writes.md) | Without conditional writes, two `copy-out`s to one place both succeeded. | fixed |
-| [B382](2382-b382-protection-during-an-upgrade.md) | A protection was confirmed that nodes of 0.1.0 would ignore. | fixed |
-| [B383](2383-b383-clones-hid-each-others-points.md) | A clone hid, and later collected, a point that the other had confirmed. | fixed |
-| [B384](2384-b384-a-clone-guessed-which-files-were-its-own.md) | A clone deleted a file of its original whose number was near its own. | fixed |
-| [B385](2385-b385-a-relay-could-damage-cells.md) | Cells that a relay had damaged were stored (K2). | fixed |
-| [B386](2386-b386-rows-that-a-fenced-server-did-not-know.md) | A server that had been cut off found other rows in the catalog (K25). | not a bug |
-| [B387](2387-b387-trust-in-ntp-deleted-live-cells.md) | With trust in NTP, a wrong source of time deleted live cells. | fixed |
-| [B388](2388-b388-an-old-backup-with-no-room.md) | An old backup expired early if the records were full. | fixed |
-| [B389](2389-b389-pauses-filled-the-record-of-the-time.md) | Pauses filled the record of the time. | fixed, but for B572 |
-| [B390](2390-b390-a-stale-word-with-no-leader.md) | A stale word was believed though no master led. | fixed |
-| [B391](2391-b391-two-nodes-knew-of-a-segment.md) | Only two storage nodes knew of some segments. | fixed, but for B464 |
-| [B392](2392-b392-a-missed-witness-ended-logs.md) | A witness that the servers missed ended their logs. | fixed |
-| [B393](2393-b393-two-disks-lose-the-same-writes.md) | A log was ended without one disk in silence. | fixed, but for B465 |
-| [B394](2394-b394-a-wrong-disk-in-the-right-place.md) | A wrong disk in the place of the right one was confirmed. | fixed, but for B466 |
-| [B395](2395-b395-a-node-that-servers-missed-counted.md) | Safe-to-stop counted on a storage node that the servers missed. | fixed |
-| [B396](2396-b396-reservations-across-servers.md) | Imports overwrote each other when the catalog changed servers. | fixed |
-| [B397](2397-b397-an-importers-clock.md) | An importer's fast clock hid later puts. | fixed |
-| [B398](2398-b398-binary-parquet-keys.md) | Binary Parquet keys that looked like text lost their spaces. | fixed |
-| [B399](2399-b399-a-bridges-column-case.md) | A bridge made a column `Speed` beside an import's `speed`. | fixed |
-| [B400](2400-b400-unchecked-cells-were-counted.md) | An import counted cells that it had not compared. | fixed |
-| [B401](2401-b401-a-series-rounded-large-integers.md) | A series rounded integers beyond 2^53. | fixed |
-| [B402](2402-b402-an-often-paused-gateway.md) | An often paused gateway was thought to apply writes that were given up. | not a bug |
-| [B403](2403-b403-a-retried-put-undoes-another.md) | A stock client's retry undoes a write that came between its attempts. | open, given up |
-| [B404](2404-b404-a-log-was-sealed-by-restored-records.md) | A log was recovered by the records of a restored etcd. | fixed |
-| [B405](2405-b405-a-rollback-removed-storage-nodes.md) | `helm rollback` could remove storage nodes. | fixed |
-| [B406](2406-b406-kubernetes-restarted-a-server-that-was-left-behind.md) | Kubernetes would restart a server that must stay down. | fixed |
-| [B407](2407-b407-the-copys-age-missed-an-outage.md) | The off-site copy's age missed an outage. | fixed |
-| [B408](2408-b408-a-restored-table-left-its-instance.md) | A restored table was open to every instance. | fixed |
-| [B409](2409-b409-failed-transactions-filled-etcds-log.md) | Failed transactions took etcd's log past its bound. | fixed |
-| [B410](2410-b410-pages-for-a-revoked-token.md) | A node that missed etcd showed its pages to a revoked token. | fixed, but for B453 |
-| [B411](2411-b411-a-standby-wrote-drafts.md) | A standby wrote drafts whose corrections were late or lost. | fixed |
-| [B412](2412-b412-a-namesakes-filters.md) | A namesake's filters hid retained messages. | fixed |
-| [B413](2413-b413-a-namesake-ended-a-bridge.md) | A namesake at another broker ended a bridge whose broker was down. | fixed |
-| [B414](2414-b414-two-tables-one-session.md) | Bridges of two tables shared one session for ever. | fixed |
-| [B415](2415-b415-the-age-of-letters.md) | Dead letters expired too soon, or never. | fixed, but for B510 |
-| [B416](2416-b416-wholly-other-filters.md) | Wholly other filters stranded the queued messages. | fixed |
-| [B417](2417-b417-retained-messages-in-doubt.md) | Retained messages were dropped in silence, or put back. | fixed |
-| [B418](2418-b418-letters-and-clocks.md) | Letters were ordered by their bridges' clocks. | fixed |
-| [B419](2419-b419-one-batch-past-memory.md) | One compressed Kafka batch took a bridge past its memory. | fixed |
-| [B420](2420-b420-an-export-resumed-anothers-file.md) | An export resumed another's file. | fixed |
-| [B421](2421-b421-notes-fill-the-sessions-table.md) | Notes for an absent standby fill the table of sessions. | open |
-| [B422](2422-b422-a-master-could-not-rejoin-from-a-mount-point.md) | A master whose `etcd` folder was a mount point could not rejoin. | fixed |
-| [B423](2423-b423-a-bucket-that-limits-requests.md) | A bucket that limits the size of requests was adopted. | fixed |
-| [B424](2424-b424-a-master-was-removed-unasked.md) | `remove-master` did not ask whether nodes knew another master. | fixed |
-| [B425](2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | fixed, but for B582 |
-| [B426](2426-b426-an-equal-message-is-passed-over.md) | A new MQTT message that equals a written one is passed over. | open, given up |
-| [B427](2427-b427-a-queue-older-than-the-trail.md) | A queue that is older than the trail undoes corrections. | open |
-| [B428](2428-b428-moves-fill-the-record-of-the-time.md) | Moves fill the record of the time. | fixed, but for B572 |
-| [B429](2429-b429-one-token-held-all-http-room.md) | One token could hold all the room for large HTTP bodies. | fixed |
-| [B430](2430-b430-the-oracle-missed-a-failover.md) | The oracle of expiry missed a failover that a timestamp fell in. | fixed |
-| [B431](2431-b431-a-volume-was-listed-in-one-call.md) | A large volume had to be listed in one call. | fixed |
-| [B432](2432-b432-nodes-that-swapped-hosts.md) | Storage nodes that swapped hosts refused each other. | fixed |
-| [B433](2433-b433-namesakes-had-no-peers.md) | A namesake's topics hid a standby from its peer. | fixed |
-| [B434](2434-b434-a-limited-import-gave-up.md) | An import gave up while it wrote at its token's full rate. | fixed |
-| [B435](2435-b435-cancelled-calls-with-long-headers.md) | A flood of cancelled calls could still hold up a connection's writes. | fixed |
-| [B436](2436-b436-memory-that-no-budget-counts.md) | The largest row takes a server over its memory limit. | fixed |
-| [B437](2437-b437-a-cell-from-just-before-a-failover.md) | A cell from just before a failover waits for a leader. | fixed |
-| [B438](2438-b438-an-overwritten-value-after-version-1.md) | A confirmed upgrade from version 1 brings back an overwritten value. | open, given up |
-| [B439](2439-b439-an-earlier-recovery-voided-the-copies.md) | After a recovery that lost nothing, an uncommitted change voided the saved records. | fixed |
-| [B440](2440-b440-a-removed-masters-folder-panicked.md) | `recover-master` panicked on the folder of a removed master. | fixed |
-| [B441](2441-b441-a-wider-filter-and-a-restart.md) | A wider filter and a restart put retained readings back. | fixed |
-| [B442](2442-b442-a-huge-cell-stopped-all-merges.md) | One merge of a huge cell stopped other tables' writes. | fixed, with B458 |
-| [B443](2443-b443-recent-slices-side-by-side.md) | Joining tablets stopped their writes. | fixed |
-| [B444](2444-b444-two-removals-of-masters.md) | Two removals of masters at once ended the quorum. | fixed |
-| [B445](2445-b445-sync-gave-up-while-it-read.md) | `sync` gave up while it read. | fixed |
-| [B446](2446-b446-a-trial-on-a-narrow-link.md) | A sound bucket behind a narrow link was refused. | fixed |
-| [B447](2447-b447-sync-confirmed-unfetched-files.md) | `sync` confirmed files that it could not read. | fixed |
-| [B448](2448-b448-a-long-paused-master-led.md) | A master of version 3 that nobody had seen led after the upgrade. | fixed |
-| [B449](2449-b449-first-errors-were-missed.md) | Rates missed the first errors of each kind. | fixed |
-| [B450](2450-b450-accept-loss-and-a-tables-restore.md) | `accept-loss` did nothing for the restore of one table. | fixed |
-| [B451](2451-b451-tables-by-restored-records.md) | Nodes answered about tables from a restored etcd. | fixed |
-| [B452](2452-b452-a-deleted-label.md) | A deleted label skipped an upgrade's wait. | fixed |
-| [B453](2453-b453-metrics-for-a-revoked-token.md) | A node that hears nobody shows its metrics to a revoked token. | open, given up |
-| [B454](2454-b454-early-ends-counted-as-failures.md) | Scans that were ended early counted as failed. | fixed |
-| [B455](2455-b455-counts-before-the-first-scrape.md) | Alerts missed what was counted before the first scrape. | fixed |
-| [B456](2456-b456-stuck-repairs-under-load.md) | `TernRepairsStuck` did not fire under load. | fixed |
-| [B457](2457-b457-a-late-node-after-a-recovery.md) | A storage node that missed a recovery's vote stayed out. | fixed |
-| [B458](2458-b458-merges-of-large-cells-take-turns.md) | A long merge with one huge cell stops other merges of large cells. | fixed |
-| [B459](2459-b459-one-late-answer-refused-a-removal.md) | One late answer refused the removal of a master. | fixed |
-| [B460](2460-b460-an-unrolled-log-ignores-an-unmounted-disk.md) | A log that could not roll ignores an unmounted disk. | fixed; B527 has its cost |
-| [B461](2461-b461-an-upgrade-to-wrong-folders.md) | An upgrade to wrong folders was confirmed. | fixed |
-| [B462](2462-b462-a-hung-witness-stalled-rolls.md) | A witness whose disk hung stalled rolls. | fixed |
-| [B463](2463-b463-a-large-write-took-the-room-for-drops.md) | A large write took the room for a rewrite. | fixed |
-| [B464](2464-b464-a-segment-that-only-two-nodes-can-know-of.md) | A segment that only two nodes can know of is lost. | open, given up |
-| [B465](2465-b465-two-disks-that-undo-a-write-are-believed.md) | Two disks that undo a write are believed. | open, given up |
-| [B466](2466-b466-a-wrong-disk-replaces-one-out-of-sight.md) | A wrong disk replaces one that is out of sight. | open, given up |
-| [B467](2467-b467-ending-the-lag-hid-a-pause.md) | Ending the lag hid a later pause. | fixed |
-| [B468](2468-b468-a-slow-server-stopped-expiry.md) | A server with a slow link stopped expiry. | fixed |
-| [B469](2469-b469-a-slow-leader-stalled-reads.md) | A slow leader stalled reads of expiring cells. | fixed, but for B568 |
-| [B470](2470-b470-a-slow-leader-recovered-late.md) | A slow leader recovered late. | fixed |
-| [B471](2471-b471-claims-lock-each-other-out.md) | Two tokens kept each other from large rows for ever. | fixed |
-| [B472](2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | fixed |
-| [B473](2473-b473-a-limited-token-evicts-itself.md) | A token with a limit evicted its own HTTP writes. | fixed |
-| [B474](2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | fixed; B511 is its cost |
-| [B475](2475-b475-unmarked-additions.md) | An addition that an older Go client retries counts twice. | open |
-| [B476](2476-b476-idle-connections-cut-uploads.md) | Idle connections cut steady uploads. | fixed |
-| [B477](2477-b477-skipping-a-batch-skips-more.md) | To skip a large batch skipped earlier messages too. | fixed |
-| [B478](2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | fixed |
-| [B479](2479-b479-namesakes-at-one-address.md) | Namesakes at one address dropped retained messages. | fixed |
-| [B480](2480-b480-a-standby-misses-its-notes.md) | A standby missed its notes. | fixed |
-| [B481](2481-b481-flapping-link-ends-bridge.md) | A link that kept failing ended a bridge. | fixed |
-| [B482](2482-b482-letter-outlasts-its-correction.md) | A draft's letter outlasted its correction. | fixed |
-| [B483](2483-b483-letters-miss-a-limit.md) | Letters missed an age limit that had been shorter. | fixed |
-| [B484](2484-b484-outage-ends-the-check-of-case.md) | An outage ended a bridge's check of case. | fixed |
-| [B485](2485-b485-reads-wait-while-a-slow-master-leads.md) | Reads of expiring cells wait while a slow master leads. | fixed, but for B568 |
-| [B486](2486-b486-noted-twice.md) | A message that was noted twice left a letter. | fixed |
-| [B487](2487-b487-cut-off-standby.md) | A standby that was cut off for 7 days wrote its queue. | fixed |
-| [B488](2488-b488-exports-escaped-letters.md) | Exports escaped letters and digits. | fixed |
-| [B489](2489-b489-paths-of-several-escapes.md) | Paths of several escapes became bytes. | fixed |
-| [B490](2490-b490-an-export-resumed-twice.md) | An export of 0.1.0 could be resumed only once. | fixed |
-| [B491](2491-b491-totals-with-units.md) | Totals with units or a later label became rows. | fixed |
-| [B492](2492-b492-brokers-go-by-address.md) | Brokers are told apart by address alone. | partly fixed |
-| [B493](2493-b493-a-damaged-note-passed-for-torn.md) | A damaged note could pass for a torn one. | fixed |
-| [B494](2494-b494-the-oracle-and-a-move-that-is-put-off.md) | The oracle of expiry missed a move forward that was put off. | fixed |
-| [B495](2495-b495-a-parquet-export-could-not-be-resumed.md) | An export to Parquet could not be resumed. | fixed |
-| [B496](2496-b496-documents-disagreed.md) | Documents disagreed in 30 places. | fixed |
-| [B497](2497-b497-the-commit-step-was-written-three-times.md) | A drop of other rows refused relayed writes. | fixed |
-| [B498](2498-b498-an-owner-short-of-memory-held-up-its-group.md) | An owner that was short of memory held up its relay group. | fixed |
-| [B499](2499-b499-relayed-writes-were-never-bulk-work.md) | Relayed writes were never bulk work. | fixed |
-| [B500](2500-b500-damage-was-reported-as-busy.md) | Damage under an update was reported as busy. | fixed |
-| [B501](2501-b501-the-client-gave-up-at-the-limit-of-a-recovery.md) | The client gave up at the very limit of a recovery. | fixed |
-| [B502](2502-b502-alerts-ignored-relayed-writes.md) | Two alerts ignored relayed writes and reductions. | fixed |
-| [B503](2503-b503-short-deadlines-turned-writers-to-the-owners.md) | Short deadlines turned a large cluster's writers to the owners. | fixed |
-| [B504](2504-b504-one-slow-owner-paused-a-wide-write.md) | One slow owner held a wide write for half a minute. | fixed, but for B541 |
-| [B505](2505-b505-two-tests-of-rolls-failed-by-chance.md) | Two tests of rolls failed by chance. | fixed |
-| [B506](2506-b506-a-failover-strands-an-mqtt-queue.md) | A failover stranded an MQTT queue. | fixed |
-| [B507](2507-b507-a-repeat-rewrites-its-letter.md) | A retained message that came again rewrote its letter. | fixed |
-| [B508](2508-b508-a-failed-replay-clears-the-mark.md) | A failed replay cleared a letter's mark. | fixed |
-| [B509](2509-b509-timestamp-replaced-a-files-times.md) | --timestamp replaced a file's times. | fixed |
-| [B510](2510-b510-unread-letters-outlive-the-limit.md) | Letters that a bridge may not read outlive the age limit. | open |
-| [B511](2511-b511-curl-through-an-http2-proxy.md) | Curl cannot write through an HTTP/2 proxy. | open |
-| [B512](2512-b512-a-stock-client-without-keepalive.md) | A stock client without keepalive hangs when its gateway moves. | open |
-| [B513](2513-b513-one-tablet-stops-all-points.md) | One tablet stops all off-site points. | partly fixed |
-| [B514](2514-b514-a-fast-log-stops-all-points.md) | A log that outruns its uploads stops all off-site points. | open |
-| [B515](2515-b515-garbage-outlasts-weekly-reboots.md) | Garbage outlasted its bounds under weekly reboots. | fixed |
-| [B516](2516-b516-points-were-judged-by-row.md) | The promise check judged points row by row. | fixed |
-| [B517](2517-b517-the-history-forgot-too-soon.md) | A busy server refused writes that conflicted with nothing. | open |
-| [B518](2518-b518-one-huge-dead-row.md) | No scan or count could pass one huge dead row. | fixed |
-| [B519](2519-b519-a-test-accepted-a-short-answer.md) | The tablet's test against its model accepted a short answer. | fixed |
-| [B520](2520-b520-a-failover-after-a-power-cut-delayed-expiry.md) | A failover just after a power cut delayed its last cells. | fixed |
-| [B521](2521-b521-a-default-domain-ignored-a-given-one.md) | A default domain ignored a given one. | fixed |
-| [B522](2522-b522-a-storage-node-called-any-address.md) | A storage node called any address. | fixed |
-| [B523](2523-b523-drains-and-cancels-multiplied-volumes.md) | Drains and cancels multiplied volumes. | fixed |
-| [B524](2524-b524-a-seal-overran-a-capacity-without-need.md) | A seal overran a capacity without need. | fixed; a seal that has no other node still passes it, by choice |
-| [B525](2525-b525-a-recovery-waited-for-the-room-of-a-merge.md) | A recovery waited for the room of a merge. | fixed by B458 |
-| [B526](2526-b526-two-tests-of-logs-gave-way.md) | Two tests of logs gave way. | fixed |
-| [B527](2527-b527-some-power-cuts-wait-for-a-person.md) | Some power cuts wait for a person. | open |
-| [B528](2528-b528-a-recovery-waits-for-two-unreadable-journals.md) | A recovery waits for two unreadable journals. | open |
-| [B529](2529-b529-nothing-is-recovered-on-disks-that-others-have-filled.md) | Nothing is recovered on disks that others have filled. | open |
-| [B530](2530-b530-what-slow-starts-of-storage-nodes-explain.md) | What slow starts of storage nodes explain. | K38 explained by reading; K59 open |
-| [B531](2531-b531-a-recovery-test-had-lost-its-case.md) | A test of recovery had lost its case (K96). | fixed |
-| [B532](2532-b532-a-resume-forgot-bad-lines.md) | A resumed import forgot the lines that it had left out. | fixed |
-| [B533](2533-b533-totals-before-an-underscore.md) | Totals passed if an underscore followed them in the key. | fixed |
-| [B534](2534-b534-a-header-that-swaps-cases.md) | A second header that swapped V and v passed for a repeat. | fixed |
-| [B535](2535-b535-old-stalls-shielded-another-server.md) | A server whose stalls were over kept another from being fenced. | fixed; not proven to be the cause of K57 |
-| [B536](2536-b536-a-slow-server-keeps-its-tablets.md) | A server that is merely slow keeps its tablets. | open |
-| [B537](2537-b537-an-unaccepted-connection-at-a-stop.md) | A write on a connection that a stopping server never accepted is unknown. | open |
-| [B538](2538-b538-a-distant-server-was-called-not-served.md) | The status called a distant server's tablets not served. | fixed |
-| [B539](2539-b539-a-shunned-server-was-fenced-again.md) | A shunned server was fenced again every 20 s. | fixed |
-| [B540](2540-b540-queued-flushes-starved-a-handover.md) | Queued flushes held up a stopping server's handover. | fixed |
-| [B541](2541-b541-a-wait-for-an-owner-that-relays-miss.md) | A wide write waits 10 s for an owner that only the relays miss. | open |
-| [B542](2542-b542-endless-retries-logged-nothing.md) | Endless retries logged nothing. | fixed |
-| [B543](2543-b543-only-a-direct-rise-barred-old-masters.md) | Only a direct rise from version 3 barred its masters. | fixed |
-| [B544](2544-b544-writes-are-slow-after-the-clocks-go-back.md) | Writes with the server's time are slow after the clocks go back (K62). | open |
-| [B545](2545-b545-a-deleted-key-in-an-unmarked-cut.md) | A deleted key stays in a cut that has no mark. | open |
-| [B546](2546-b546-a-slow-flush-of-the-catalog.md) | One slow flush of the catalog makes a trim begin again. | fixed |
-| [B547](2547-b547-files-while-the-bucket-hangs.md) | Reads touched many files while the off-site bucket hung. | not a bug |
-| [B548](2548-b548-a-slow-member-went-on-leading-etcd.md) | A master with a slow disk went on leading. | fixed, but for B573 |
-| [B549](2549-b549-a-killed-process-was-slow-to-end.md) | A restart gave up on a killed process that was slow to end. | fixed |
-| [B550](2550-b550-a-page-of-the-catalog-outlasted-its-call.md) | A page of the catalog could outlast its call again and again. | fixed; its test needs cores of its own |
-| [B551](2551-b551-verdicts-on-tests-that-failed-by-chance.md) | Verdicts on the tests that failed by chance. | judged; K73 and K75 open |
-| [B552](2552-b552-random-tests-were-not-kept.md) | Random tests that held were not kept. | fixed |
-| [B553](2553-b553-merges-waited-for-a-hung-copy.md) | Merges that waited for a hung off-site copy took all workers. | fixed |
-| [B554](2554-b554-a-damaged-point-brought-back-tokens.md) | A damaged point brought back revoked tokens. | fixed |
-| [B555](2555-b555-backups-and-deleted-rows.md) | A backup's read and long stretches of deleted rows. | not a bug |
-| [B556](2556-b556-abandoned-orders-queued.md) | Abandoned orders queued for a tablet's lock. | fixed |
-| [B557](2557-b557-declared-lost-while-starting.md) | A storage node was declared lost while it handed in notes. | not shown to be a bug |
-| [B558](2558-b558-a-count-of-many-keys.md) | A count of many single keys timed out on slow storage. | fixed |
-| [B560](2560-b560-a-refused-outside-etcd.md) | No command said that an outside etcd was refused. | fixed |
-| [B561](2561-b561-deleted-bytes-in-shared-files.md) | `tern compact` left deleted bytes in shared files. | fixed, but for B575 |
-| [B562](2562-b562-a-due-cell-is-returned-as-the-quorum-returns.md) | A due cell is returned as etcd's quorum returns. | fixed |
-| [B563](2563-b563-two-changed-tests-were-wrong.md) | Two tests that were changed after they failed had been wrong. | not a bug |
-| [B564](2564-b564-a-stopping-bridge-skipped-the-check-of-case.md) | A bridge that was stopped at once skipped the check of case. | fixed |
-| [B565](2565-b565-a-byte-order-mark-in-a-secret.md) | A byte order mark was taken for part of a token or password. | fixed |
-| [B566](2566-b566-a-drop-after-lost-revisions.md) | A drop took nothing after the masters lost revisions. | fixed |
-| [B567](2567-b567-a-resumed-import-missed-a-slow-drop.md) | A resumed import missed a slow drop. | fixed |
-| [B568](2568-b568-a-member-that-is-slow-towards-its-peers.md) | Servers call a member of etcd that is slow towards its peers. | open |
-| [B569](2569-b569-a-thawed-server-logged-nothing.md) | A server that was frozen through an upgrade logged nothing (K42, K69). | fixed; the cause of K42 is not proven |
-| [B570](2570-b570-the-checks-of-expiry-were-loosened.md) | The checks of expiry were loosened (K78 to K80). | fixed |
-| [B571](2571-b571-a-drain-was-refused-as-a-server-joined.md) | A drain was refused just after another server had joined. | fixed |
-| [B572](2572-b572-moves-back-fill-the-record-of-the-time.md) | Moves back to new lows fill the record of the time. | open |
-| [B573](2573-b573-a-slow-disk-under-etcd-stalls-reads.md) | Reads of due cells wait while a master with a slow disk leads etcd. | open |
-| [B574](2574-b574-compact-merged-empty-tablets.md) | `tern compact` merged the tablets of an emptied table. | fixed |
-| [B575](2575-b575-another-tables-backup-keeps-deleted-bytes.md) | Another table's backup keeps deleted bytes. | open |
-| [B576](2576-b576-a-new-standby-skipped-new-messages.md) | A new MQTT standby skipped new messages. | fixed |
-| [B577](2577-b577-earlier-exports-were-refused.md) | Exports of 0.1.0 with Latin-1 or binary values were refused. | fixed |
-| [B579](2579-b579-compact-passed-over-a-changed-tablet.md) | `tern compact` passed over a tablet that had just changed. | fixed |
-| [B580](2580-b580-a-new-leader-forgets-a-compaction.md) | A new leader forgets what `tern compact` had left to erase. | fixed |
-| [B582](2582-b582-sound-offsets-are-refused.md) | An upgraded Kafka bridge refuses sound offsets. | open |
-| [B583](2583-b583-a-slow-upload-blocks-its-token.md) | One slow upload holds up a limited token's other large writes. | fixed |
-| [B584](2584-b584-a-kill-makes-letters-of-retained-readings.md) | A kill in a first subscription makes letters of retained readings. | fixed |
-| [B578](2578-b578-orders-to-alter-piled-up.md) | Orders to alter a busy tablet piled up. | fixed |
-| [B581](2581-b581-a-queued-split-of-the-catalog.md) | A queued split of the catalog held up commits. | fixed |
-| [B585](2585-b585-a-server-hangs-after-etcd-is-put-right.md) | A server that started on an old outside etcd hangs after it is put right. | fixed |
-| [B586](2586-b586-a-restored-table-keeps-deleted-bytes.md) | A restored copy of another table keeps deleted bytes. | fixed |
-| [B587](2587-b587-one-open-share-was-asked-after-seldom.md) | One open share was asked after less and less often. | fixed |
-| [B588](2588-b588-an-accepted-loss-shut-out-a-client.md) | An accepted loss shut out a running client. | fixed |
-| [B589](2589-b589-a-point-with-anothers-bytes.md) | An off-site point with an older one's bytes was restored. | fixed, but for B592 |
-| [B590](2590-b590-a-lost-ticket-fails-later-writes.md) | A drop's lost ticket failed its client's later writes. | fixed |
-| [B591](2591-b591-a-renamed-host-needs-a-name.md) | A storage node on a renamed host needs `--name`. | open |
-| [B592](2592-b592-a-file-with-anothers-bytes.md) | A sorted file with another's bytes is read. | open |
-| [B593](2593-b593-a-pause-was-taken-for-a-stall.md) | A server took its own pause for a stall of etcd. | fixed |
-| [B594](2594-b594-a-warning-printed-structs.md) | A bridge's warning printed Go structs. | fixed |
-| [B595](2595-b595-each-resume-allowed-an-alteration.md) | Each resume of an import allowed one more alteration. | fixed |
-| [B596](2596-b596-a-resume-in-another-cluster.md) | An import resumed in another cluster. | fixed |
-| [B597](2597-b597-only-the-number-of-bad-lines.md) | A resumed import compared only the number of bad lines. | fixed |
-| [B598](2598-b598-progress-with-no-bytes.md) | A progress file with cells and no bytes was believed. | fixed |
-| [B599](2599-b599-the-healthy-drain-had-two-large-files.md) | The healthy drain of the test of alerts had two large files. | fixed |
-| [B600](2600-b600-a-leaders-pause-was-counted-twice.md) | A leader's pause was counted twice, and cells expired early. | fixed |
-| [B601](2601-b601-a-damaged-gzip-file-stored-false-rows.md) | A damaged compressed file stored false rows. | fixed |
-| [B602](2602-b602-an-outage-in-a-drain-hid-sound-copies.md) | An outage during a drain hid sound copies. | fixed, but for B604 and B614 |
-| [B603](2603-b603-a-replay-of-large-cells-took-memory.md) | A replay of large cells took a server past its memory. | fixed |
-| [B604](2604-b604-the-status-drops-nodes-with-the-only-copies.md) | The status drops nodes that have the only copies. | open |
-| [B605](2605-b605-a-fence-was-stuck-once-its-mark-was-lost.md) | A dead server's tablets stayed unserved after an outside etcd was put right. | fixed |
-| [B606](2606-b606-a-damaged-parquet-dictionary-was-imported.md) | A damaged Parquet dictionary was imported. | fixed |
-| [B607](2607-b607-a-padded-compressed-file-was-called-damaged.md) | A compressed file with zeros after its end was called damaged. | fixed |
-| [B608](2608-b608-an-offset-is-believed-on-no-evidence.md) | An inherited offset is believed on no evidence. | fixed |
-| [B609](2609-b609-an-upgraded-bridge-compares-for-minutes.md) | An upgraded Kafka bridge compares for minutes. | fixed, at the cost of B582 |
-| [B610](2610-b610-leftovers-put-back-deleted-readings.md) | A returning bridge puts back deleted retained readings. | fixed, but for B611 |
-| [B611](2611-b611-a-first-subscription-that-falls-behind.md) | A first subscription that falls behind puts back a deleted reading. | open |
-| [B612](2612-b612-a-failed-erasure-counted-as-done.md) | An erasure that had failed counted as done. | fixed |
-| [B613](2613-b613-a-new-leader-left-a-key-in-a-log.md) | A new leader left the key of a moved cut in a log. | fixed |
-| [B614](2614-b614-a-former-member-that-is-down-hides-copies.md) | A former member that is down hides the other copies. | open |
-| [B615](2615-b615-empty-gzip-members-were-called-damage.md) | A .gz file with a run of empty members was called damaged. | fixed |
-| [B616](2616-b616-a-parquet-page-count-shifted-a-column.md) | A Parquet page that counted too few values shifted its column. | fixed |
-| [B617](2617-b617-a-parquet-page-of-nulls-was-called-damaged.md) | A Parquet page of nulls was called damaged. | fixed, but for B618 |
-| [B618](2618-b618-a-brotli-page-of-nulls.md) | A Parquet page of nulls is called damaged under Brotli. | open |
-| [B619](2619-b619-a-server-reported-the-deadline-first.md) | The test of a siege took its own deadline for a failure. | fixed |
+| [B317](bugs/2317-b317-a-repeated-init.md) | A repeated `tern init` restored the first attempt's point. | fixed |
+| [B318](bugs/2318-b318-cut-xz-imported.md) | An xz file that was cut short was imported with success. | fixed |
+| [B319](bugs/2319-b319-two-exports-one-file.md) | Two exports wrote one file. | fixed |
+| [B320](bugs/2320-b320-binary-keys-merged.md) | Binary keys lost bytes that look like spaces. | fixed |
+| [B321](bugs/2321-b321-http-csv-timestamps.md) | Some of HTTP's CSV could not be imported. | fixed |
+| [B322](bugs/2322-b322-imports-overwrote-each-other.md) | Imports that ran side by side overwrote each other. | fixed |
+| [B323](bugs/2323-b323-a-scan-from-node-ended-early.md) | A scan by Google's Node client ended early with no error. | fixed |
+| [B324](bugs/2324-b324-an-expected-failure-excused-anything.md) | An expected failure excused any failure. | fixed |
+| [B325](bugs/2325-b325-a-killed-brokers-old-queue.md) | A killed broker's old queue undid corrections. | fixed, but for B426 and B427 |
+| [B326](bugs/2326-b326-two-mappings-one-group.md) | Two Kafka bridges with different mappings each wrote half. | fixed |
+| [B327](bugs/2327-b327-a-bridge-outlived-its-table.md) | A bridge wrote to a later table of its table's name. | fixed |
+| [B328](bugs/2328-b328-gateways-went-by-their-own-clocks.md) | A gateway went by its machine's clock. | fixed |
+| [B329](bugs/2329-b329-broken-csv-ended-in-a-false-value.md) | An answer in CSV that broke off ended in a false value. | fixed, but for B352 |
+| [B330](bugs/2330-b330-a-log-of-two-copies-had-no-witness.md) | A log of two copies had no witness. | fixed, with B460 |
+| [B331](bugs/2331-b331-a-roll-gave-up-on-its-witnesses.md) | A roll gave up on witnesses that were running. | fixed |
+| [B332](bugs/2332-b332-a-founding-denied-its-tables.md) | A founding from an off-site copy denied its tables. | fixed |
+| [B333](bugs/2333-b333-restored-etcd-overwrote-the-copies.md) | A restored outside etcd overwrote the saved records. | fixed |
+| [B334](bugs/2334-b334-second-recovery-undid-the-first.md) | A second recovery undid the first. | fixed |
+| [B335](bugs/2335-b335-a-silent-first-broker.md) | A Kafka bridge could not start while its first broker was frozen. | fixed |
+| [B336](bugs/2336-b336-second-header-with-a-digit.md) | A second header was missed for a digit in a name. | fixed |
+| [B337](bugs/2337-b337-latitude-times-a-thousand.md) | `--decimal comma` stored 52.521 as 52521. | fixed |
+| [B338](bugs/2338-b338-voltage-stored-as-speed.md) | The field `V` was stored in the column `v`. | fixed |
+| [B339](bugs/2339-b339-resume-undid-corrections.md) | A resumed import undid corrections. | fixed |
+| [B340](bugs/2340-b340-resume-took-another-file.md) | A resumed import took another file. | fixed |
+| [B341](bugs/2341-b341-resume-changed-the-times.md) | An import that 0.1.0 began went on with other times. | fixed |
+| [B342](bugs/2342-b342-import-resumed-while-running.md) | An import was resumed while it ran. | fixed |
+| [B343](bugs/2343-b343-streams-overwrote-each-other.md) | Imports from pipes overwrote each other. | fixed |
+| [B344](bugs/2344-b344-damaged-utf16.md) | Damaged UTF-16 was stored. | fixed |
+| [B345](bugs/2345-b345-thousands-point-by-column.md) | A point between thousands was still stored. | fixed |
+| [B346](bugs/2346-b346-reading-without-numbers.md) | A reading without numbers stopped a file. | fixed |
+| [B347](bugs/2347-b347-ordinary-names-refused.md) | `{device}-{time}` refused `truck-7`. | fixed |
+| [B348](bugs/2348-b348-delete-during-an-upgrade.md) | `tern delete` needed the right to read during an upgrade. | fixed |
+| [B349](bugs/2349-b349-version-limit-past-the-sample.md) | A limit on versions wiped history beyond its sample. | fixed |
+| [B350](bugs/2350-b350-put-took-a-date-for-1970.md) | `--timestamp 20270108` meant a time in 1970. | fixed |
+| [B351](bugs/2351-b351-import-needed-a-master.md) | An import failed while no master led. | fixed |
+| [B352](bugs/2352-b352-csv-is-cut-within-a-value.md) | An answer in CSV can be cut within a value. | partly fixed |
+| [B353](bugs/2353-b353-a-stuck-write-holds-up-its-row.md) | A write that cannot be synced holds up reads of its row. | partly fixed |
+| [B354](bugs/2354-b354-a-drop-landed-after-its-call.md) | A drop of rows landed after its call had returned. | fixed |
+| [B355](bugs/2355-b355-a-slow-leader-stops-expiry.md) | A leader with a slow link stops expiry. | fixed |
+| [B356](bugs/2356-b356-a-slow-leader-fences-nobody.md) | A leader with a slow link fences nobody. | fixed |
+| [B357](bugs/2357-b357-a-slow-disk-keeps-leading-etcd.md) | A master with a slow disk holds up recovery. | fixed |
+| [B358](bugs/2358-b358-a-slow-server-is-never-counted.md) | A count at a server with a slow link never ends. | fixed |
+| [B359](bugs/2359-b359-a-sync-skipped-arriving-tablets.md) | A sync did not audit the tablets that arrived during it. | fixed |
+| [B360](bugs/2360-b360-a-founding-denied-its-tokens.md) | A founding from an off-site copy denied its tokens. | fixed |
+| [B361](bugs/2361-b361-one-slow-connection-stopped-points.md) | One slow connection to the bucket stopped all points. | fixed |
+| [B362](bugs/2362-b362-uncommitted-change-voided-the-copies.md) | A change that was never committed voided the saved records. | fixed |
+| [B363](bugs/2363-b363-old-master-led-after-the-upgrade.md) | A paused master of version 3 led after the upgrade. | fixed |
+| [B364](bugs/2364-b364-zeroed-notes.md) | A witness whose notes read as zeros reports none. | fixed |
+| [B365](bugs/2365-b365-a-test-of-answers-ran-out-of-time.md) | A test of answers failed on busy cores. | fixed |
+| [B366](bugs/2366-b366-a-put-after-imports-was-lost.md) | A put after side-by-side imports was lost. | fixed |
+| [B367](bugs/2367-b367-one-comma-refused-sound-lines.md) | One decimal comma refused sound lines. | fixed |
+| [B368](bugs/2368-b368-a-short-reading-stopped-a-file.md) | A short reading stopped a file. | fixed |
+| [B369](bugs/2369-b369-a-mounted-etcd-folder.md) | A recovery left a master with a mounted etcd folder unable to start. | fixed |
+| [B370](bugs/2370-b370-a-recovery-revoked-all-tokens.md) | A recovery revoked all tokens over one lost disk. | fixed |
+| [B371](bugs/2371-b371-idle-connections-ended-a-master.md) | Idle connections ended a master. | fixed |
+| [B372](bugs/2372-b372-a-restart-undid-forget-disk.md) | A node's restart undid forget-disk. | fixed |
+| [B373](bugs/2373-b373-a-pause-is-measured-short.md) | Slow polls hide a part of a pause. | fixed |
+| [B374](bugs/2374-b374-one-page-of-tables.md) | Stock clients list only the first page of tables. | fixed |
+| [B375](bugs/2375-b375-an-addition-counts-twice.md) | A retried addition counts twice. | fixed, but for B475 |
+| [B376](bugs/2376-b376-a-path-is-read-as-a-byte.md) | An import reads the end of a path as a byte. | partly fixed |
+| [B377](bugs/2377-b377-a-test-of-syncs-failed-in-its-set-up.md) | A test of syncs failed by chance in its set-up. | fixed |
+| [B378](bugs/2378-b378-an-idle-tablet-is-measured-amid-noise.md) | An idle tablet's memory is measured amid other work. | partly fixed |
+| [B379](bugs/2379-b379-sync-confirmed-unread-objects.md) | `sync` confirmed a point whose objects it had not read. | fixed |
+| [B380](bugs/2380-b380-a-pin-without-claims-passed-for-unneeded.md) | A pin from 0.1.0 passed for unneeded. | fixed |
+| [B381](bugs/2381-b381-two-copies-without-conditional-writes.md) | Without conditional writes, two `copy-out`s to one place both succeeded. | fixed |
+| [B382](bugs/2382-b382-protection-during-an-upgrade.md) | A protection was confirmed that nodes of 0.1.0 would ignore. | fixed |
+| [B383](bugs/2383-b383-clones-hid-each-others-points.md) | A clone hid, and later collected, a point that the other had confirmed. | fixed |
+| [B384](bugs/2384-b384-a-clone-guessed-which-files-were-its-own.md) | A clone deleted a file of its original whose number was near its own. | fixed |
+| [B385](bugs/2385-b385-a-relay-could-damage-cells.md) | Cells that a relay had damaged were stored (K2). | fixed |
+| [B386](bugs/2386-b386-rows-that-a-fenced-server-did-not-know.md) | A server that had been cut off found other rows in the catalog (K25). | not a bug |
+| [B387](bugs/2387-b387-trust-in-ntp-deleted-live-cells.md) | With trust in NTP, a wrong source of time deleted live cells. | fixed |
+| [B388](bugs/2388-b388-an-old-backup-with-no-room.md) | An old backup expired early if the records were full. | fixed |
+| [B389](bugs/2389-b389-pauses-filled-the-record-of-the-time.md) | Pauses filled the record of the time. | fixed, but for B572 |
+| [B390](bugs/2390-b390-a-stale-word-with-no-leader.md) | A stale word was believed though no master led. | fixed |
+| [B391](bugs/2391-b391-two-nodes-knew-of-a-segment.md) | Only two storage nodes knew of some segments. | fixed, but for B464 |
+| [B392](bugs/2392-b392-a-missed-witness-ended-logs.md) | A witness that the servers missed ended their logs. | fixed |
+| [B393](bugs/2393-b393-two-disks-lose-the-same-writes.md) | A log was ended without one disk in silence. | fixed, but for B465 |
+| [B394](bugs/2394-b394-a-wrong-disk-in-the-right-place.md) | A wrong disk in the place of the right one was confirmed. | fixed, but for B466 |
+| [B395](bugs/2395-b395-a-node-that-servers-missed-counted.md) | Safe-to-stop counted on a storage node that the servers missed. | fixed |
+| [B396](bugs/2396-b396-reservations-across-servers.md) | Imports overwrote each other when the catalog changed servers. | fixed |
+| [B397](bugs/2397-b397-an-importers-clock.md) | An importer's fast clock hid later puts. | fixed |
+| [B398](bugs/2398-b398-binary-parquet-keys.md) | Binary Parquet keys that looked like text lost their spaces. | fixed |
+| [B399](bugs/2399-b399-a-bridges-column-case.md) | A bridge made a column `Speed` beside an import's `speed`. | fixed |
+| [B400](bugs/2400-b400-unchecked-cells-were-counted.md) | An import counted cells that it had not compared. | fixed |
+| [B401](bugs/2401-b401-a-series-rounded-large-integers.md) | A series rounded integers beyond 2^53. | fixed |
+| [B402](bugs/2402-b402-an-often-paused-gateway.md) | An often paused gateway was thought to apply writes that were given up. | not a bug |
+| [B403](bugs/2403-b403-a-retried-put-undoes-another.md) | A stock client's retry undoes a write that came between its attempts. | open, given up |
+| [B404](bugs/2404-b404-a-log-was-sealed-by-restored-records.md) | A log was recovered by the records of a restored etcd. | fixed |
+| [B405](bugs/2405-b405-a-rollback-removed-storage-nodes.md) | `helm rollback` could remove storage nodes. | fixed |
+| [B406](bugs/2406-b406-kubernetes-restarted-a-server-that-was-left-behind.md) | Kubernetes would restart a server that must stay down. | fixed |
+| [B407](bugs/2407-b407-the-copys-age-missed-an-outage.md) | The off-site copy's age missed an outage. | fixed |
+| [B408](bugs/2408-b408-a-restored-table-left-its-instance.md) | A restored table was open to every instance. | fixed |
+| [B409](bugs/2409-b409-failed-transactions-filled-etcds-log.md) | Failed transactions took etcd's log past its bound. | fixed |
+| [B410](bugs/2410-b410-pages-for-a-revoked-token.md) | A node that missed etcd showed its pages to a revoked token. | fixed, but for B453 |
+| [B411](bugs/2411-b411-a-standby-wrote-drafts.md) | A standby wrote drafts whose corrections were late or lost. | fixed |
+| [B412](bugs/2412-b412-a-namesakes-filters.md) | A namesake's filters hid retained messages. | fixed |
+| [B413](bugs/2413-b413-a-namesake-ended-a-bridge.md) | A namesake at another broker ended a bridge whose broker was down. | fixed |
+| [B414](bugs/2414-b414-two-tables-one-session.md) | Bridges of two tables shared one session for ever. | fixed |
+| [B415](bugs/2415-b415-the-age-of-letters.md) | Dead letters expired too soon, or never. | fixed, but for B510 |
+| [B416](bugs/2416-b416-wholly-other-filters.md) | Wholly other filters stranded the queued messages. | fixed |
+| [B417](bugs/2417-b417-retained-messages-in-doubt.md) | Retained messages were dropped in silence, or put back. | fixed |
+| [B418](bugs/2418-b418-letters-and-clocks.md) | Letters were ordered by their bridges' clocks. | fixed |
+| [B419](bugs/2419-b419-one-batch-past-memory.md) | One compressed Kafka batch took a bridge past its memory. | fixed |
+| [B420](bugs/2420-b420-an-export-resumed-anothers-file.md) | An export resumed another's file. | fixed |
+| [B421](bugs/2421-b421-notes-fill-the-sessions-table.md) | Notes for an absent standby fill the table of sessions. | open |
+| [B422](bugs/2422-b422-a-master-could-not-rejoin-from-a-mount-point.md) | A master whose `etcd` folder was a mount point could not rejoin. | fixed |
+| [B423](bugs/2423-b423-a-bucket-that-limits-requests.md) | A bucket that limits the size of requests was adopted. | fixed |
+| [B424](bugs/2424-b424-a-master-was-removed-unasked.md) | `remove-master` did not ask whether nodes knew another master. | fixed |
+| [B425](bugs/2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | fixed, but for B582 |
+| [B426](bugs/2426-b426-an-equal-message-is-passed-over.md) | A new MQTT message that equals a written one is passed over. | open, given up |
+| [B427](bugs/2427-b427-a-queue-older-than-the-trail.md) | A queue that is older than the trail undoes corrections. | open |
+| [B428](bugs/2428-b428-moves-fill-the-record-of-the-time.md) | Moves fill the record of the time. | fixed, but for B572 |
+| [B429](bugs/2429-b429-one-token-held-all-http-room.md) | One token could hold all the room for large HTTP bodies. | fixed |
+| [B430](bugs/2430-b430-the-oracle-missed-a-failover.md) | The oracle of expiry missed a failover that a timestamp fell in. | fixed |
+| [B431](bugs/2431-b431-a-volume-was-listed-in-one-call.md) | A large volume had to be listed in one call. | fixed |
+| [B432](bugs/2432-b432-nodes-that-swapped-hosts.md) | Storage nodes that swapped hosts refused each other. | fixed |
+| [B433](bugs/2433-b433-namesakes-had-no-peers.md) | A namesake's topics hid a standby from its peer. | fixed |
+| [B434](bugs/2434-b434-a-limited-import-gave-up.md) | An import gave up while it wrote at its token's full rate. | fixed |
+| [B435](bugs/2435-b435-cancelled-calls-with-long-headers.md) | A flood of cancelled calls could still hold up a connection's writes. | fixed |
+| [B436](bugs/2436-b436-memory-that-no-budget-counts.md) | The largest row takes a server over its memory limit. | fixed |
+| [B437](bugs/2437-b437-a-cell-from-just-before-a-failover.md) | A cell from just before a failover waits for a leader. | fixed |
+| [B438](bugs/2438-b438-an-overwritten-value-after-version-1.md) | A confirmed upgrade from version 1 brings back an overwritten value. | open, given up |
+| [B439](bugs/2439-b439-an-earlier-recovery-voided-the-copies.md) | After a recovery that lost nothing, an uncommitted change voided the saved records. | fixed |
+| [B440](bugs/2440-b440-a-removed-masters-folder-panicked.md) | `recover-master` panicked on the folder of a removed master. | fixed |
+| [B441](bugs/2441-b441-a-wider-filter-and-a-restart.md) | A wider filter and a restart put retained readings back. | fixed |
+| [B442](bugs/2442-b442-a-huge-cell-stopped-all-merges.md) | One merge of a huge cell stopped other tables' writes. | fixed, with B458 |
+| [B443](bugs/2443-b443-recent-slices-side-by-side.md) | Joining tablets stopped their writes. | fixed |
+| [B444](bugs/2444-b444-two-removals-of-masters.md) | Two removals of masters at once ended the quorum. | fixed |
+| [B445](bugs/2445-b445-sync-gave-up-while-it-read.md) | `sync` gave up while it read. | fixed |
+| [B446](bugs/2446-b446-a-trial-on-a-narrow-link.md) | A sound bucket behind a narrow link was refused. | fixed |
+| [B447](bugs/2447-b447-sync-confirmed-unfetched-files.md) | `sync` confirmed files that it could not read. | fixed |
+| [B448](bugs/2448-b448-a-long-paused-master-led.md) | A master of version 3 that nobody had seen led after the upgrade. | fixed |
+| [B449](bugs/2449-b449-first-errors-were-missed.md) | Rates missed the first errors of each kind. | fixed |
+| [B450](bugs/2450-b450-accept-loss-and-a-tables-restore.md) | `accept-loss` did nothing for the restore of one table. | fixed |
+| [B451](bugs/2451-b451-tables-by-restored-records.md) | Nodes answered about tables from a restored etcd. | fixed |
+| [B452](bugs/2452-b452-a-deleted-label.md) | A deleted label skipped an upgrade's wait. | fixed |
+| [B453](bugs/2453-b453-metrics-for-a-revoked-token.md) | A node that hears nobody shows its metrics to a revoked token. | open, given up |
+| [B454](bugs/2454-b454-early-ends-counted-as-failures.md) | Scans that were ended early counted as failed. | fixed |
+| [B455](bugs/2455-b455-counts-before-the-first-scrape.md) | Alerts missed what was counted before the first scrape. | fixed |
+| [B456](bugs/2456-b456-stuck-repairs-under-load.md) | `TernRepairsStuck` did not fire under load. | fixed |
+| [B457](bugs/2457-b457-a-late-node-after-a-recovery.md) | A storage node that missed a recovery's vote stayed out. | fixed |
+| [B458](bugs/2458-b458-merges-of-large-cells-take-turns.md) | A long merge with one huge cell stops other merges of large cells. | fixed |
+| [B459](bugs/2459-b459-one-late-answer-refused-a-removal.md) | One late answer refused the removal of a master. | fixed |
+| [B460](bugs/2460-b460-an-unrolled-log-ignores-an-unmounted-disk.md) | A log that could not roll ignores an unmounted disk. | fixed; B527 has its cost |
+| [B461](bugs/2461-b461-an-upgrade-to-wrong-folders.md) | An upgrade to wrong folders was confirmed. | fixed |
+| [B462](bugs/2462-b462-a-hung-witness-stalled-rolls.md) | A witness whose disk hung stalled rolls. | fixed |
+| [B463](bugs/2463-b463-a-large-write-took-the-room-for-drops.md) | A large write took the room for a rewrite. | fixed |
+| [B464](bugs/2464-b464-a-segment-that-only-two-nodes-can-know-of.md) | A segment that only two nodes can know of is lost. | open, given up |
+| [B465](bugs/2465-b465-two-disks-that-undo-a-write-are-believed.md) | Two disks that undo a write are believed. | open, given up |
+| [B466](bugs/2466-b466-a-wrong-disk-replaces-one-out-of-sight.md) | A wrong disk replaces one that is out of sight. | open, given up |
+| [B467](bugs/2467-b467-ending-the-lag-hid-a-pause.md) | Ending the lag hid a later pause. | fixed |
+| [B468](bugs/2468-b468-a-slow-server-stopped-expiry.md) | A server with a slow link stopped expiry. | fixed |
+| [B469](bugs/2469-b469-a-slow-leader-stalled-reads.md) | A slow leader stalled reads of expiring cells. | fixed, but for B568 |
+| [B470](bugs/2470-b470-a-slow-leader-recovered-late.md) | A slow leader recovered late. | fixed |
+| [B471](bugs/2471-b471-claims-lock-each-other-out.md) | Two tokens kept each other from large rows for ever. | fixed |
+| [B472](bugs/2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | fixed |
+| [B473](bugs/2473-b473-a-limited-token-evicts-itself.md) | A token with a limit evicted its own HTTP writes. | fixed |
+| [B474](bugs/2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | fixed; B511 is its cost |
+| [B475](bugs/2475-b475-unmarked-additions.md) | An addition that an older Go client retries counts twice. | open |
+| [B476](bugs/2476-b476-idle-connections-cut-uploads.md) | Idle connections cut steady uploads. | fixed |
+| [B477](bugs/2477-b477-skipping-a-batch-skips-more.md) | To skip a large batch skipped earlier messages too. | fixed |
+| [B478](bugs/2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | fixed |
+| [B479](bugs/2479-b479-namesakes-at-one-address.md) | Namesakes at one address dropped retained messages. | fixed |
+| [B480](bugs/2480-b480-a-standby-misses-its-notes.md) | A standby missed its notes. | fixed |
+| [B481](bugs/2481-b481-flapping-link-ends-bridge.md) | A link that kept failing ended a bridge. | fixed |
+| [B482](bugs/2482-b482-letter-outlasts-its-correction.md) | A draft's letter outlasted its correction. | fixed |
+| [B483](bugs/2483-b483-letters-miss-a-limit.md) | Letters missed an age limit that had been shorter. | fixed |
+| [B484](bugs/2484-b484-outage-ends-the-check-of-case.md) | An outage ended a bridge's check of case. | fixed |
+| [B485](bugs/2485-b485-reads-wait-while-a-slow-master-leads.md) | Reads of expiring cells wait while a slow master leads. | fixed, but for B568 |
+| [B486](bugs/2486-b486-noted-twice.md) | A message that was noted twice left a letter. | fixed |
+| [B487](bugs/2487-b487-cut-off-standby.md) | A standby that was cut off for 7 days wrote its queue. | fixed |
+| [B488](bugs/2488-b488-exports-escaped-letters.md) | Exports escaped letters and digits. | fixed |
+| [B489](bugs/2489-b489-paths-of-several-escapes.md) | Paths of several escapes became bytes. | fixed |
+| [B490](bugs/2490-b490-an-export-resumed-twice.md) | An export of 0.1.0 could be resumed only once. | fixed |
+| [B491](bugs/2491-b491-totals-with-units.md) | Totals with units or a later label became rows. | fixed |
+| [B492](bugs/2492-b492-brokers-go-by-address.md) | Brokers are told apart by address alone. | partly fixed |
+| [B493](bugs/2493-b493-a-damaged-note-passed-for-torn.md) | A damaged note could pass for a torn one. | fixed |
+| [B494](bugs/2494-b494-the-oracle-and-a-move-that-is-put-off.md) | The oracle of expiry missed a move forward that was put off. | fixed |
+| [B495](bugs/2495-b495-a-parquet-export-could-not-be-resumed.md) | An export to Parquet could not be resumed. | fixed |
+| [B496](bugs/2496-b496-documents-disagreed.md) | Documents disagreed in 30 places. | fixed |
+| [B497](bugs/2497-b497-the-commit-step-was-written-three-times.md) | A drop of other rows refused relayed writes. | fixed |
+| [B498](bugs/2498-b498-an-owner-short-of-memory-held-up-its-group.md) | An owner that was short of memory held up its relay group. | fixed |
+| [B499](bugs/2499-b499-relayed-writes-were-never-bulk-work.md) | Relayed writes were never bulk work. | fixed |
+| [B500](bugs/2500-b500-damage-was-reported-as-busy.md) | Damage under an update was reported as busy. | fixed |
+| [B501](bugs/2501-b501-the-client-gave-up-at-the-limit-of-a-recovery.md) | The client gave up at the very limit of a recovery. | fixed |
+| [B502](bugs/2502-b502-alerts-ignored-relayed-writes.md) | Two alerts ignored relayed writes and reductions. | fixed |
+| [B503](bugs/2503-b503-short-deadlines-turned-writers-to-the-owners.md) | Short deadlines turned a large cluster's writers to the owners. | fixed |
+| [B504](bugs/2504-b504-one-slow-owner-paused-a-wide-write.md) | One slow owner held a wide write for half a minute. | fixed, but for B541 |
+| [B505](bugs/2505-b505-two-tests-of-rolls-failed-by-chance.md) | Two tests of rolls failed by chance. | fixed |
+| [B506](bugs/2506-b506-a-failover-strands-an-mqtt-queue.md) | A failover stranded an MQTT queue. | fixed |
+| [B507](bugs/2507-b507-a-repeat-rewrites-its-letter.md) | A retained message that came again rewrote its letter. | fixed |
+| [B508](bugs/2508-b508-a-failed-replay-clears-the-mark.md) | A failed replay cleared a letter's mark. | fixed |
+| [B509](bugs/2509-b509-timestamp-replaced-a-files-times.md) | --timestamp replaced a file's times. | fixed |
+| [B510](bugs/2510-b510-unread-letters-outlive-the-limit.md) | Letters that a bridge may not read outlive the age limit. | open |
+| [B511](bugs/2511-b511-curl-through-an-http2-proxy.md) | Curl cannot write through an HTTP/2 proxy. | open |
+| [B512](bugs/2512-b512-a-stock-client-without-keepalive.md) | A stock client without keepalive hangs when its gateway moves. | open |
+| [B513](bugs/2513-b513-one-tablet-stops-all-points.md) | One tablet stops all off-site points. | partly fixed |
+| [B514](bugs/2514-b514-a-fast-log-stops-all-points.md) | A log that outruns its uploads stops all off-site points. | open |
+| [B515](bugs/2515-b515-garbage-outlasts-weekly-reboots.md) | Garbage outlasted its bounds under weekly reboots. | fixed |
+| [B516](bugs/2516-b516-points-were-judged-by-row.md) | The promise check judged points row by row. | fixed |
+| [B517](bugs/2517-b517-the-history-forgot-too-soon.md) | A busy server refused writes that conflicted with nothing. | open |
+| [B518](bugs/2518-b518-one-huge-dead-row.md) | No scan or count could pass one huge dead row. | fixed |
+| [B519](bugs/2519-b519-a-test-accepted-a-short-answer.md) | The tablet's test against its model accepted a short answer. | fixed |
+| [B520](bugs/2520-b520-a-failover-after-a-power-cut-delayed-expiry.md) | A failover just after a power cut delayed its last cells. | fixed |
+| [B521](bugs/2521-b521-a-default-domain-ignored-a-given-one.md) | A default domain ignored a given one. | fixed |
+| [B522](bugs/2522-b522-a-storage-node-called-any-address.md) | A storage node called any address. | fixed |
+| [B523](bugs/2523-b523-drains-and-cancels-multiplied-volumes.md) | Drains and cancels multiplied volumes. | fixed |
+| [B524](bugs/2524-b524-a-seal-overran-a-capacity-without-need.md) | A seal overran a capacity without need. | fixed; a seal that has no other node still passes it, by choice |
+| [B525](bugs/2525-b525-a-recovery-waited-for-the-room-of-a-merge.md) | A recovery waited for the room of a merge. | fixed by B458 |
+| [B526](bugs/2526-b526-two-tests-of-logs-gave-way.md) | Two tests of logs gave way. | fixed |
+| [B527](bugs/2527-b527-some-power-cuts-wait-for-a-person.md) | Some power cuts wait for a person. | open |
+| [B528](bugs/2528-b528-a-recovery-waits-for-two-unreadable-journals.md) | A recovery waits for two unreadable journals. | open |
+| [B529](bugs/2529-b529-nothing-is-recovered-on-disks-that-others-have-filled.md) | Nothing is recovered on disks that others have filled. | open |
+| [B530](bugs/2530-b530-what-slow-starts-of-storage-nodes-explain.md) | What slow starts of storage nodes explain. | K38 explained by reading; K59 open |
+| [B531](bugs/2531-b531-a-recovery-test-had-lost-its-case.md) | A test of recovery had lost its case (K96). | fixed |
+| [B532](bugs/2532-b532-a-resume-forgot-bad-lines.md) | A resumed import forgot the lines that it had left out. | fixed |
+| [B533](bugs/2533-b533-totals-before-an-underscore.md) | Totals passed if an underscore followed them in the key. | fixed |
+| [B534](bugs/2534-b534-a-header-that-swaps-cases.md) | A second header that swapped V and v passed for a repeat. | fixed |
+| [B535](bugs/2535-b535-old-stalls-shielded-another-server.md) | A server whose stalls were over kept another from being fenced. | fixed; not proven to be the cause of K57 |
+| [B536](bugs/2536-b536-a-slow-server-keeps-its-tablets.md) | A server that is merely slow keeps its tablets. | open |
+| [B537](bugs/2537-b537-an-unaccepted-connection-at-a-stop.md) | A write on a connection that a stopping server never accepted is unknown. | open |
+| [B538](bugs/2538-b538-a-distant-server-was-called-not-served.md) | The status called a distant server's tablets not served. | fixed |
+| [B539](bugs/2539-b539-a-shunned-server-was-fenced-again.md) | A shunned server was fenced again every 20 s. | fixed |
+| [B540](bugs/2540-b540-queued-flushes-starved-a-handover.md) | Queued flushes held up a stopping server's handover. | fixed |
+| [B541](bugs/2541-b541-a-wait-for-an-owner-that-relays-miss.md) | A wide write waits 10 s for an owner that only the relays miss. | open |
+| [B542](bugs/2542-b542-endless-retries-logged-nothing.md) | Endless retries logged nothing. | fixed |
+| [B543](bugs/2543-b543-only-a-direct-rise-barred-old-masters.md) | Only a direct rise from version 3 barred its masters. | fixed |
+| [B544](bugs/2544-b544-writes-are-slow-after-the-clocks-go-back.md) | Writes with the server's time are slow after the clocks go back (K62). | open |
+| [B545](bugs/2545-b545-a-deleted-key-in-an-unmarked-cut.md) | A deleted key stays in a cut that has no mark. | open |
+| [B546](bugs/2546-b546-a-slow-flush-of-the-catalog.md) | One slow flush of the catalog makes a trim begin again. | fixed |
+| [B547](bugs/2547-b547-files-while-the-bucket-hangs.md) | Reads touched many files while the off-site bucket hung. | not a bug |
+| [B548](bugs/2548-b548-a-slow-member-went-on-leading-etcd.md) | A master with a slow disk went on leading. | fixed, but for B573 |
+| [B549](bugs/2549-b549-a-killed-process-was-slow-to-end.md) | A restart gave up on a killed process that was slow to end. | fixed |
+| [B550](bugs/2550-b550-a-page-of-the-catalog-outlasted-its-call.md) | A page of the catalog could outlast its call again and again. | fixed; its test needs cores of its own |
+| [B551](bugs/2551-b551-verdicts-on-tests-that-failed-by-chance.md) | Verdicts on the tests that failed by chance. | judged; K73 and K75 open |
+| [B552](bugs/2552-b552-random-tests-were-not-kept.md) | Random tests that held were not kept. | fixed |
+| [B553](bugs/2553-b553-merges-waited-for-a-hung-copy.md) | Merges that waited for a hung off-site copy took all workers. | fixed |
+| [B554](bugs/2554-b554-a-damaged-point-brought-back-tokens.md) | A damaged point brought back revoked tokens. | fixed |
+| [B555](bugs/2555-b555-backups-and-deleted-rows.md) | A backup's read and long stretches of deleted rows. | not a bug |
+| [B556](bugs/2556-b556-abandoned-orders-queued.md) | Abandoned orders queued for a tablet's lock. | fixed |
+| [B557](bugs/2557-b557-declared-lost-while-starting.md) | A storage node was declared lost while it handed in notes. | not shown to be a bug |
+| [B558](bugs/2558-b558-a-count-of-many-keys.md) | A count of many single keys timed out on slow storage. | fixed |
+| [B560](bugs/2560-b560-a-refused-outside-etcd.md) | No command said that an outside etcd was refused. | fixed |
+| [B561](bugs/2561-b561-deleted-bytes-in-shared-files.md) | `tern compact` left deleted bytes in shared files. | fixed, but for B575 |
+| [B562](bugs/2562-b562-a-due-cell-is-returned-as-the-quorum-returns.md) | A due cell is returned as etcd's quorum returns. | fixed |
+| [B563](bugs/2563-b563-two-changed-tests-were-wrong.md) | Two tests that were changed after they failed had been wrong. | not a bug |
+| [B564](bugs/2564-b564-a-stopping-bridge-skipped-the-check-of-case.md) | A bridge that was stopped at once skipped the check of case. | fixed |
+| [B565](bugs/2565-b565-a-byte-order-mark-in-a-secret.md) | A byte order mark was taken for part of a token or password. | fixed |
+| [B566](bugs/2566-b566-a-drop-after-lost-revisions.md) | A drop took nothing after the masters lost revisions. | fixed |
+| [B567](bugs/2567-b567-a-resumed-import-missed-a-slow-drop.md) | A resumed import missed a slow drop. | fixed |
+| [B568](bugs/2568-b568-a-member-that-is-slow-towards-its-peers.md) | Servers call a member of etcd that is slow towards its peers. | open |
+| [B569](bugs/2569-b569-a-thawed-server-logged-nothing.md) | A server that was frozen through an upgrade logged nothing (K42, K69). | fixed; the cause of K42 is not proven |
+| [B570](bugs/2570-b570-the-checks-of-expiry-were-loosened.md) | The checks of expiry were loosened (K78 to K80). | fixed |
+| [B571](bugs/2571-b571-a-drain-was-refused-as-a-server-joined.md) | A drain was refused just after another server had joined. | fixed |
+| [B572](bugs/2572-b572-moves-back-fill-the-record-of-the-time.md) | Moves back to new lows fill the record of the time. | open |
+| [B573](bugs/2573-b573-a-slow-disk-under-etcd-stalls-reads.md) | Reads of due cells wait while a master with a slow disk leads etcd. | open |
+| [B574](bugs/2574-b574-compact-merged-empty-tablets.md) | `tern compact` merged the tablets of an emptied table. | fixed |
+| [B575](bugs/2575-b575-another-tables-backup-keeps-deleted-bytes.md) | Another table's backup keeps deleted bytes. | open |
+| [B576](bugs/2576-b576-a-new-standby-skipped-new-messages.md) | A new MQTT standby skipped new messages. | fixed |
+| [B577](bugs/2577-b577-earlier-exports-were-refused.md) | Exports of 0.1.0 with Latin-1 or binary values were refused. | fixed |
+| [B579](bugs/2579-b579-compact-passed-over-a-changed-tablet.md) | `tern compact` passed over a tablet that had just changed. | fixed |
+| [B580](bugs/2580-b580-a-new-leader-forgets-a-compaction.md) | A new leader forgets what `tern compact` had left to erase. | fixed |
+| [B582](bugs/2582-b582-sound-offsets-are-refused.md) | An upgraded Kafka bridge refuses sound offsets. | open |
+| [B583](bugs/2583-b583-a-slow-upload-blocks-its-token.md) | One slow upload holds up a limited token's other large writes. | fixed |
+| [B584](bugs/2584-b584-a-kill-makes-letters-of-retained-readings.md) | A kill in a first subscription makes letters of retained readings. | fixed |
+| [B578](bugs/2578-b578-orders-to-alter-piled-up.md) | Orders to alter a busy tablet piled up. | fixed |
+| [B581](bugs/2581-b581-a-queued-split-of-the-catalog.md) | A queued split of the catalog held up commits. | fixed |
+| [B585](bugs/2585-b585-a-server-hangs-after-etcd-is-put-right.md) | A server that started on an old outside etcd hangs after it is put right. | fixed |
+| [B586](bugs/2586-b586-a-restored-table-keeps-deleted-bytes.md) | A restored copy of another table keeps deleted bytes. | fixed |
+| [B587](bugs/2587-b587-one-open-share-was-asked-after-seldom.md) | One open share was asked after less and less often. | fixed |
+| [B588](bugs/2588-b588-an-accepted-loss-shut-out-a-client.md) | An accepted loss shut out a running client. | fixed |
+| [B589](bugs/2589-b589-a-point-with-anothers-bytes.md) | An off-site point with an older one's bytes was restored. | fixed, but for B592 |
+| [B590](bugs/2590-b590-a-lost-ticket-fails-later-writes.md) | A drop's lost ticket failed its client's later writes. | fixed |
+| [B591](bugs/2591-b591-a-renamed-host-needs-a-name.md) | A storage node on a renamed host needs `--name`. | open |
+| [B592](bugs/2592-b592-a-file-with-anothers-bytes.md) | A sorted file with another's bytes is read. | open |
+| [B593](bugs/2593-b593-a-pause-was-taken-for-a-stall.md) | A server took its own pause for a stall of etcd. | fixed |
+| [B594](bugs/2594-b594-a-warning-printed-structs.md) | A bridge's warning printed Go structs. | fixed |
+| [B595](bugs/2595-b595-each-resume-allowed-an-alteration.md) | Each resume of an import allowed one more alteration. | fixed |
+| [B596](bugs/2596-b596-a-resume-in-another-cluster.md) | An import resumed in another cluster. | fixed |
+| [B597](bugs/2597-b597-only-the-number-of-bad-lines.md) | A resumed import compared only the number of bad lines. | fixed |
+| [B598](bugs/2598-b598-progress-with-no-bytes.md) | A progress file with cells and no bytes was believed. | fixed |
+| [B599](bugs/2599-b599-the-healthy-drain-had-two-large-files.md) | The healthy drain of the test of alerts had two large files. | fixed |
+| [B600](bugs/2600-b600-a-leaders-pause-was-counted-twice.md) | A leader's pause was counted twice, and cells expired early. | fixed |
+| [B601](bugs/2601-b601-a-damaged-gzip-file-stored-false-rows.md) | A damaged compressed file stored false rows. | fixed |
+| [B602](bugs/2602-b602-an-outage-in-a-drain-hid-sound-copies.md) | An outage during a drain hid sound copies. | fixed, but for B604 and B614 |
+| [B603](bugs/2603-b603-a-replay-of-large-cells-took-memory.md) | A replay of large cells took a server past its memory. | fixed |
+| [B604](bugs/2604-b604-the-status-drops-nodes-with-the-only-copies.md) | The status drops nodes that have the only copies. | open |
+| [B605](bugs/2605-b605-a-fence-was-stuck-once-its-mark-was-lost.md) | A dead server's tablets stayed unserved after an outside etcd was put right. | fixed |
+| [B606](bugs/2606-b606-a-damaged-parquet-dictionary-was-imported.md) | A damaged Parquet dictionary was imported. | fixed |
+| [B607](bugs/2607-b607-a-padded-compressed-file-was-called-damaged.md) | A compressed file with zeros after its end was called damaged. | fixed |
+| [B608](bugs/2608-b608-an-offset-is-believed-on-no-evidence.md) | An inherited offset is believed on no evidence. | fixed |
+| [B609](bugs/2609-b609-an-upgraded-bridge-compares-for-minutes.md) | An upgraded Kafka bridge compares for minutes. | fixed, at the cost of B582 |
+| [B610](bugs/2610-b610-leftovers-put-back-deleted-readings.md) | A returning bridge puts back deleted retained readings. | fixed, but for B611 |
+| [B611](bugs/2611-b611-a-first-subscription-that-falls-behind.md) | A first subscription that falls behind puts back a deleted reading. | open |
+| [B612](bugs/2612-b612-a-failed-erasure-counted-as-done.md) | An erasure that had failed counted as done. | fixed |
+| [B613](bugs/2613-b613-a-new-leader-left-a-key-in-a-log.md) | A new leader left the key of a moved cut in a log. | fixed |
+| [B614](bugs/2614-b614-a-former-member-that-is-down-hides-copies.md) | A former member that is down hides the other copies. | open |
+| [B615](bugs/2615-b615-empty-gzip-members-were-called-damage.md) | A .gz file with a run of empty members was called damaged. | fixed |
+| [B616](bugs/2616-b616-a-parquet-page-count-shifted-a-column.md) | A Parquet page that counted too few values shifted its column. | fixed |
+| [B617](bugs/2617-b617-a-parquet-page-of-nulls-was-called-damaged.md) | A Parquet page of nulls was called damaged. | fixed, but for B618 |
+| [B618](bugs/2618-b618-a-brotli-page-of-nulls.md) | A Parquet page of nulls is called damaged under Brotli. | open |
+| [B619](bugs/2619-b619-a-server-reported-the-deadline-first.md) | The test of a siege took its own deadline for a failure. | fixed |
 
 ## From the project's own record
 

@@ -2,9 +2,9 @@
 
 The [last comparison](#all-the-fixes-against-010) has the cost of all the fixes together. The first is of the earliest.
 
-Four fixes lie on the paths of ordinary writes and scans: [B235](2235-b235-a-write-appeared-after-its-call.md),
-[B330](2330-b330-a-log-of-two-copies-had-no-witness.md), [B331](2331-b331-a-roll-gave-up-on-its-witnesses.md) and
-[B314](2314-b314-large-call-failed-in-part.md). This comparison measures their cost.
+Four fixes lie on the paths of ordinary writes and scans: [B235](bugs/2235-b235-a-write-appeared-after-its-call.md),
+[B330](bugs/2330-b330-a-log-of-two-copies-had-no-witness.md), [B331](bugs/2331-b331-a-roll-gave-up-on-its-witnesses.md) and
+[B314](bugs/2314-b314-large-call-failed-in-part.md). This comparison measures their cost.
 **In calm running three runs of each commit show no clear cost. With a zone down the later commit uses more CPU:
 by the medians 70% more in the storage nodes and 19% more in the servers, at the same rate and a like p99 of batches.**
 
@@ -100,7 +100,7 @@ The runs are numbered in their order. Both jobs reported `ok` in all six. Most f
 
 ## A second comparison
 
-Before is `26df3ad6`, and after is `6c971d88`. Between them lie the checksums through relays ([B385](2385-b385-a-relay-could-damage-cells.md)), the marks of scans (B299),
+Before is `26df3ad6`, and after is `6c971d88`. Between them lie the checksums through relays ([B385](bugs/2385-b385-a-relay-could-damage-cells.md)), the marks of scans (B299),
 padded probes (B278) and the further waits of a roll (B391, B392). The jobs and the machine were as above, and all twelve reported `ok`.
 
 | | before: 1 | 3 | 5 | after: 2 | 4 | 6 |

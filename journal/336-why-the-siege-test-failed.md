@@ -66,4 +66,4 @@ a request is refused after 0.8 s. What that collection leaves is live, so the li
 
 **Cost.** Large calls stall for as long as such a collection does. Small calls and new connections still allocate meanwhile.
 
-**Second review.** A gateway's write was `ABORTED` after those 0.8 s, which Python's client does not repeat. It now waits: see [B99](599-b99-the-gateway-refused-at-the-first-pushback.md).
+**Second review.** A gateway's write was `ABORTED` after those 0.8 s, which Python's client does not repeat. It now waits: see [B99](bugs/599-b99-the-gateway-refused-at-the-first-pushback.md).

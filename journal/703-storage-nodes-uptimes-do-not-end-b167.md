@@ -2,7 +2,7 @@
 
 ## Problem
 
-[B167](667-b167-a-short-pause-shortens-a-cells-life.md) is to end with no cost for each row, no new wait in everyday events, and no later expiry while the clocks are right.
+[B167](bugs/667-b167-a-short-pause-shortens-a-cells-life.md) is to end with no cost for each row, no new wait in everyday events, and no later expiry while the clocks are right.
 
 ## Options
 

@@ -20,7 +20,7 @@ A leader that dies halfway has published no term, so the next one goes on. A lon
 
 If the records of backups have no room for the field, the leader logs the backup's name and leads all the same, since nobody could make room otherwise. That has no test.
 
-The other two findings about old data are open: [B169](669-b169-cells-return-at-the-upgrade-from-version-1.md) and [B170](670-b170-cells-return-after-an-accepted-loss.md).
+The other two findings about old data are open: [B169](bugs/669-b169-cells-return-at-the-upgrade-from-version-1.md) and [B170](bugs/670-b170-cells-return-after-an-accepted-loss.md).
 
 ## Wrong guesses
 

@@ -2,12 +2,12 @@
 
 ## Problem
 
-[B8](508-b8-log-tail.md) is a disk that undoes its last syncs at a power cut, while the machine with the other copy stays away. A witness of each write that lacked its third copy
+[B8](bugs/508-b8-log-tail.md) is a disk that undoes its last syncs at a power cut, while the machine with the other copy stays away. A witness of each write that lacked its third copy
 was to show that. It failed in the recommended layout, and cost too much in all.
 
 - With one of three machines off, etcd's quorum is the two that have the copies, and witnesses nothing. In the simulation, the second machine was off for a minute, the first undid a second
   of its log and of its etcd, and the third booted late. The write was lost for good. So the exposure was a whole outage, though etcd was healthy.
-- Every write waited for a paced call to etcd for as long as a node or a zone was down: [B156](656-b156-writes-were-slow-with-a-node-down.md).
+- Every write waited for a paced call to etcd for as long as a node or a zone was down: [B156](bugs/656-b156-writes-were-slow-with-a-node-down.md).
 - A writer asked nodes that its segment did not name, which no seal waited for. A seal stopped waiting for a named one after `--lost-after`, and never asked the masters.
 
 ## Options
@@ -41,7 +41,7 @@ Option 3 once a node is known to be down, and option 1 until then.
 - No unnamed node is asked. So a log rolls when a witness is down or drained, or more could be named. A seal waits for a witness until `tern forget-store`, and asks most masters.
   A master says how many there are, so that "most" is of all and not of those that run.
 
-[B156](656-b156-writes-were-slow-with-a-node-down.md#cost) has the figures. The price is that [two kinds of power cut wait](../docs/operating/storage.md#a-power-cut) for a machine or a person.
+[B156](bugs/656-b156-writes-were-slow-with-a-node-down.md#cost) has the figures. The price is that [two kinds of power cut wait](../docs/operating/storage.md#a-power-cut) for a machine or a person.
 
 **What is left** is two pairs of executions that leave the same bytes, in one of which the cluster must serve.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[B3](503-b3-stand-in-disks.md), [B33](533-b33-a-client-followed-a-copy.md) and [B44](544-b44-most-domains-know-no-better.md) had each been narrowed several times, by guessing from how a node had stopped,
+[B3](bugs/503-b3-stand-in-disks.md), [B33](bugs/533-b33-a-client-followed-a-copy.md) and [B44](bugs/544-b44-most-domains-know-no-better.md) had each been narrowed several times, by guessing from how a node had stopped,
 where its folder was, and on what kind of file system. None was ended. All three have one cause: a folder that is empty, outdated or a copy had the say of the one that it replaced.
 That say has three parts: to acknowledge data, to vouch for a timeline, and to vote on a new one.
 

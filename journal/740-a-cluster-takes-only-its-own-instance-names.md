@@ -2,7 +2,7 @@
 
 ## Problem
 
-[B43](543-b43-another-cluster-took-bigtable-writes.md): without TLS, a cluster that takes over an address takes the Bigtable calls that were meant for the last one. The first fix protected only clients that gave the cluster's own name, and nothing made them.
+[B43](bugs/543-b43-another-cluster-took-bigtable-writes.md): without TLS, a cluster that takes over an address takes the Bigtable calls that were meant for the last one. The first fix protected only clients that gave the cluster's own name, and nothing made them.
 
 ## Options
 

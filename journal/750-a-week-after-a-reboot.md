@@ -2,7 +2,7 @@
 
 ## Problem
 
-[B11](511-b11-a-copy-deleted-the-originals-files.md) was left with one case: an exact clone of the machines, beside a silent original, deleted the original's files within a minute.
+[B11](bugs/511-b11-a-copy-deleted-the-originals-files.md) was left with one case: an exact clone of the machines, beside a silent original, deleted the original's files within a minute.
 Its entry argues that no rule ends that. But the usual clone is made of disks, has to boot, and is tried for hours while the original is off.
 
 ## Options

@@ -66,7 +66,7 @@ What still skips: a machine without root, Linux, `strace`, `/dev/shm` or the git
 ### What the first runs found
 
 - Two accidents and one test of `wal` failed at a new rule for sealing, and one accident at a new check of etcd's addresses. They were fixed where they arose.
-- [B168](668-b168-a-refused-write-left-the-sequence-unlogged.md).
+- [B168](bugs/668-b168-a-refused-write-left-the-sequence-unlogged.md).
 - `accidents.TestAMasterHangsWhileTheOthersUndoTheirStart` missed its case once on crowded cores: a master joined late, stopped its etcd and waited for the storage nodes, as it should.
   The test now repeats that setup when the log shows this, and fails after three attempts. Its accident, limits and checks are the same.
 - Under the detector on crowded cores, each once and not explained for certain: `e2e.TestUpComesBackWithItsData` found a killed master's port still taken after 2 s,

@@ -28,7 +28,7 @@ bench/hbase/run --regions 12 --rate 50000,200000,300000     # needs Java 17 and 
 That rate is at the edge of what the one disk takes. In three full runs the scans' p99 was 4.5, 4.9 and 8.0 ms, and the batches' 27, 44 and 158 ms.
 The rest of the table is of an earlier version, and the plot of one before that. [On a second kind of machine](309-the-release-measured-again.md), where HBase has not run, a later version
 **held both limits in one run of three** (batch p99 17, 474 and 4,456 ms), and at 1,400,000 a second in two of three. That machine's disk [has slow spells](307-when-the-disk-stands-still.md) at such rates, with or without Tern.
-All of this was measured before [each sync of a log was followed by a second](508-b8-log-tail.md#a-high-water-mark). [With that and the other fixes](#what-the-fixes-since-7b6468c-cost), 722e816 takes 7% more CPU than 7b6468c at that rate, and 2 ms longer for a batch. An earlier comparison, of 495e9ad, gave 14%.
+All of this was measured before [each sync of a log was followed by a second](bugs/508-b8-log-tail.md#a-high-water-mark). [With that and the other fixes](#what-the-fixes-since-7b6468c-cost), 722e816 takes 7% more CPU than 7b6468c at that rate, and 2 ms longer for a batch. An earlier comparison, of 495e9ad, gave 14%.
 [bench/](../bench/README.md) has every run, the worse ones too, and the harder variants of the workload.
 
 ## Scaling out
@@ -195,7 +195,7 @@ tern bench fleet --many-tablets --cold --devices 67000 --seed 62 --rate 600000 -
 
 An earlier set of the headline, with seed 61 and at 214e7ab, gave CPU seconds of 3.53, 3.16 and 3.23 against 3.19, 3.35 and 2.99, and a batch p99 of 12, 161 and 24 ms against 12, 13 and 11.
 
-Since then each sync of a log is followed by that of [its high-water mark](508-b8-log-tail.md#a-high-water-mark), and more has been fixed. The headline ran again in turn, with seed 63.
+Since then each sync of a log is followed by that of [its high-water mark](bugs/508-b8-log-tail.md#a-high-water-mark), and more has been fixed. The headline ran again in turn, with seed 63.
 Every run kept up with 2 million readings a second, and every answer was right. The medians are worse by 8% for CPU, by 0.7 ms for a batch and by a fifth for the fill, but the ranges overlap.
 The limits on latency held in one run of 7b6468c and in two of 6b01aac. The host took about half a core in the third run of each.
 
@@ -209,7 +209,7 @@ The limits on latency held in one run of 7b6468c and in two of 6b01aac. The host
 
 A disk whose syncs are slow pays more: a write waits for two of them.
 
-Later, a server began to remember [who wrote each row](612-b112-a-cancelled-write-lands-over-another-clients.md). Both benchmarks ran again in turn, with seed 64.
+Later, a server began to remember [who wrote each row](bugs/612-b112-a-cancelled-write-lands-over-another-clients.md). Both benchmarks ran again in turn, with seed 64.
 Every run kept up, and every answer was right. **The fixes now cost 14% more CPU at the headline,** by the medians, which is beyond the spread. The full server takes 8% more, where the ranges overlap.
 
 | | headline, 7b6468c | headline, 495e9ad | full server, 7b6468c | full server, 495e9ad |
@@ -237,7 +237,7 @@ tern bench overload --seed 43 --seconds 90 --calm 15 --released 20
 | overload: most files in one read | 16, 14, 16 | 16, 17, 16 |
 | overload: longest without an answer, ms | 399, 398, 401 | 401, 402, 404 |
 
-Last, a write began to wait for [a third witness](508-b8-log-tail.md#a-third-witness-that-may-fail). The headline and the full server ran in turn with seed 65, at 722e816, which has all of the fixes.
+Last, a write began to wait for [a third witness](bugs/508-b8-log-tail.md#a-third-witness-that-may-fail). The headline and the full server ran in turn with seed 65, at 722e816, which has all of the fixes.
 Every run kept up, and every answer was right. By the medians, **a batch takes 2 ms longer,** and the headline takes 7% more CPU.
 
 | | headline, 7b6468c | headline, 722e816 | full server, 7b6468c | full server, 722e816 |
@@ -249,7 +249,7 @@ Every run kept up, and every answer was right. By the medians, **a batch takes 2
 | the limits on latency held | no, yes, yes | yes, yes, yes | yes, yes, yes | yes, yes, yes |
 | fill, million readings a second | 4.3, 5.5, 6.7 | 4.1, 5.5, 5.2 | 2.7, 2.9, 2.7 | 2.3, 2.6, 2.6 |
 
-Then a log came to gather wide batches for longer, and to ask for [a witness in a fourth domain](508-b8-log-tail.md). The headline ran in turn with seed 66, at a8f2906, which lacks the repairs that reviews led to.
+Then a log came to gather wide batches for longer, and to ask for [a witness in a fourth domain](bugs/508-b8-log-tail.md). The headline ran in turn with seed 66, at a8f2906, which lacks the repairs that reviews led to.
 Every run kept up, and every answer was right. The host was busy at first and then grew quiet, which favours the later version. So these runs show no cost, and no gain either.
 
 | | a1a94e4 | a8f2906 |

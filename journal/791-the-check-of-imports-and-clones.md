@@ -1,6 +1,6 @@
 # The check of imports and clones
 
-A reader who wrote none of it went through B11, B144, B153, B155 and B161 to B164, and closed the gaps that [644](644-b144-an-import-stored-what-its-file-did-not-say.md) and [750](750-a-week-after-a-reboot.md) name.
+A reader who wrote none of it went through B11, B144, B153, B155 and B161 to B164, and closed the gaps that [644](bugs/644-b144-an-import-stored-what-its-file-did-not-say.md) and [750](750-a-week-after-a-reboot.md) name.
 
 ## B11: a server that the original started later
 

@@ -17,7 +17,7 @@ Each test failed before its fix.
 
 ## The limits
 
-- **A short pause is no limit,** since the storage nodes' uptimes tell the two executions apart. It is [B167](667-b167-a-short-pause-shortens-a-cells-life.md).
+- **A short pause is no limit,** since the storage nodes' uptimes tell the two executions apart. It is [B167](bugs/667-b167-a-short-pause-shortens-a-cells-life.md).
 - **B42's remnant stands,** and has a mirror that the manual lacked. A cell that is stamped under slow clocks is outranked by an earlier one with a client's true timestamp. The cluster sees the same if its clocks are right and the client's is fast.
 - **A client's timestamp under fast clocks, and then an outage,** is no early loss. Unless the clocks were ahead for the whole limit, some offset within it was at most the true one, so the cutoff is never beyond the true time less the limit.
   The oracle is therefore right to judge such a cell in true time.

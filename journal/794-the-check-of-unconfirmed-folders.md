@@ -1,6 +1,6 @@
 # The check of unconfirmed folders
 
-A reader who wrote none of [730](730-unconfirmed-folders.md), [659](659-b159-a-copy-in-two-passes.md) or [660](660-b160-healthy-while-refusing.md) tried to break them: by reading, in the simulation, and on real processes.
+A reader who wrote none of [730](730-unconfirmed-folders.md), [659](bugs/659-b159-a-copy-in-two-passes.md) or [660](bugs/660-b160-healthy-while-refusing.md) tried to break them: by reading, in the simulation, and on real processes.
 
 ## What broke
 

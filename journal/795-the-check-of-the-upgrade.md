@@ -1,6 +1,6 @@
 # The check of the upgrade
 
-A reader who wrote none of it went through [720](720-no-node-of-an-earlier-version.md) to [723](723-etcd-in-three-packages.md) and [B149](649-b149-nodes-used-another-etcd.md), and then two parts of [791](791-the-check-of-imports-and-clones.md).
+A reader who wrote none of it went through [720](720-no-node-of-an-earlier-version.md) to [723](723-etcd-in-three-packages.md) and [B149](bugs/649-b149-nodes-used-another-etcd.md), and then two parts of [791](791-the-check-of-imports-and-clones.md).
 
 ## The upgrade, by the changelog
 

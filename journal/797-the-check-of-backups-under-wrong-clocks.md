@@ -21,7 +21,7 @@ An expiry that an earlier version set has no `LivesFrom`, and is counted from `S
 
 ## B168
 
-A second reader found the fix of [668](668-b168-a-refused-write-left-the-sequence-unlogged.md) right, and its rewritten test as strict for one column as it was for a row. The test also checks values now.
+A second reader found the fix of [668](bugs/668-b168-a-refused-write-left-the-sequence-unlogged.md) right, and its rewritten test as strict for one column as it was for a row. The test also checks values now.
 
 `sim.TestAnAppendThatWasRefusedAtFirstIsFollowedAfterACrash` tests the half in `Row.Follow`. Without it, a put replaced the append's version in 17 runs of 20. With it, 20 of 20 passed.
 

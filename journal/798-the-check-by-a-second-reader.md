@@ -8,7 +8,7 @@ and [795](795-the-check-of-the-upgrade.md), and two limits in [793](793-the-chec
 | fault | smallest fix |
 | --- | --- |
 | **A seal can still pass over a witness on an empty folder** (792). `hearNode` waits for it only if it answers. If it has a lease and the sealer cannot reach it for 7 s, it counts as having told the registry, though its notes are on the absent disk. With the other faults of `sim.TestANodeOnAnEmptyFolderIsNotHeardAsAWitness`, that loses a write. | Wait for a named witness that is unconfirmed whenever it runs. |
-| **[B148](648-b148-an-overwritten-value-returned.md) remains at the upgrade from version 1.** That version dropped an expired slice while an older one stayed, and its rows store no `Reached`. So when `checkInherited` sets its watermark back, an overwritten value can return. The clocks need not be wrong then, if they were fast before. | End the era of each such tablet at the old watermark. What version 1 had hidden then stays hidden. |
+| **[B148](bugs/648-b148-an-overwritten-value-returned.md) remains at the upgrade from version 1.** That version dropped an expired slice while an older one stayed, and its rows store no `Reached`. So when `checkInherited` sets its watermark back, an overwritten value can return. The clocks need not be wrong then, if they were fast before. | End the era of each such tablet at the old watermark. What version 1 had hidden then stays hidden. |
 
 ## The changed tests
 

@@ -14,7 +14,7 @@ It shares its steps with `sim.TestANodeOnAnEmptyFolderIsNotHeardAsAWitness`, whi
 
 ## A sequence that is two steps beyond the log
 
-The fix of [668](668-b168-a-refused-write-left-the-sequence-unlogged.md) assumed that refused writes raise a tablet's sequence by only one step beyond the log. But a client's cell at exactly that step then passes for the server's,
+The fix of [668](bugs/668-b168-a-refused-write-left-the-sequence-unlogged.md) assumed that refused writes raise a tablet's sequence by only one step beyond the log. But a client's cell at exactly that step then passes for the server's,
 and a refused write that follows it takes a second. A write at the first step was then below the sequence, and did not log it. After a crash, the next put replaced that version.
 
 A tablet now remembers the latest timestamp that its records have carried, and a write that goes beyond that logs the sequence. This replaces the comparison with the sequence itself, so it holds for any number of unlogged steps.

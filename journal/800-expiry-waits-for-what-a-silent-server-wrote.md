@@ -2,7 +2,7 @@
 
 ## Problem
 
-[B167](667-b167-a-short-pause-shortens-a-cells-life.md): a server that was paused for under 30 s stamped cells that expired early by the pause.
+[B167](bugs/667-b167-a-short-pause-shortens-a-cells-life.md): a server that was paused for under 30 s stamped cells that expired early by the pause.
 It had to end with no cost for each row, no new wait, and no late expiry after a server's ordinary death. [703](703-storage-nodes-uptimes-do-not-end-b167.md) had failed.
 
 ## Options

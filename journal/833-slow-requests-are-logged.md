@@ -2,7 +2,7 @@
 
 ## Problem
 
-Stalls of over a second have been seen in many runs, and none had a proven cause ([B104](604-b104-a-catalog-that-freezes-at-a-commit.md)). Histograms say that a request was slow, and not where.
+Stalls of over a second have been seen in many runs, and none had a proven cause ([B104](bugs/604-b104-a-catalog-that-freezes-at-a-commit.md)). Histograms say that a request was slow, and not where.
 
 ## Options
 

@@ -1,11 +1,11 @@
 # The check of silences and witnesses
 
-A second reader tried to break [800](800-expiry-waits-for-what-a-silent-server-wrote.md), the fix of [B169](669-b169-cells-return-at-the-upgrade-from-version-1.md), and the two trades of [792](792-the-check-of-the-logs-end.md).
+A second reader tried to break [800](800-expiry-waits-for-what-a-silent-server-wrote.md), the fix of [B169](bugs/669-b169-cells-return-at-the-upgrade-from-version-1.md), and the two trades of [792](792-the-check-of-the-logs-end.md).
 
 ## What broke
 
-- [B173](673-b173-an-unpublished-silence.md) and [B174](674-b174-trust-in-ntp-excused-paused-servers.md) expired cells early, and are fixed.
-- [B175](675-b175-a-cell-returns-with-lost-revisions.md), [B176](676-b176-late-expiry-in-large-clusters.md) and [B177](677-b177-a-pause-under-two-seconds.md) are open.
+- [B173](bugs/673-b173-an-unpublished-silence.md) and [B174](bugs/674-b174-trust-in-ntp-excused-paused-servers.md) expired cells early, and are fixed.
+- [B175](bugs/675-b175-a-cell-returns-with-lost-revisions.md), [B176](bugs/676-b176-late-expiry-in-large-clusters.md) and [B177](bugs/677-b177-a-pause-under-two-seconds.md) are open.
 - **A server that answered every poll counted as silent** if its clocks could not be read. `sim.TestExpiryUnderRandomClocksAndUpsets` found a limit of 4 s late in 4 schedules of 40, from seed 798971156939.
   Answers to polls now carry the server's time. Tests that lose only `clock.read` therefore no longer keep a server unheard, unless an outage is unmeasured.
 - **B171 was not ended.** The promise check (seed 516001) still saw its symptom. Its test expired the old servers' leases, which a real recovery keeps. A late witness then made the leader forget their machines,

@@ -6,7 +6,7 @@ A second reader tried to make the journal and the beat lose an acknowledged writ
 
 | fault | fix | test in `sim` |
 | --- | --- | --- |
-| [B178](678-b178-a-journal-is-dropped-while-its-segment-is-away.md) | | |
+| [B178](bugs/678-b178-a-journal-is-dropped-while-its-segment-is-away.md) | | |
 | A journal with two unreadable files stayed for good. After each later start its node called every log short, so a power cut with one domain away waited. | It goes with the last segment that it may have records of. | `TestAnUnreadableJournalCastsNoDoubtOnLaterLogs` |
 | A checkpoint tried once to remove its journal. After a failure, deleted rows stayed until the next start. | It tries again. | `TestAJournalIsRemovedThoughTheFirstAttemptFails` |
 

@@ -6,7 +6,7 @@ A second reader followed the manual with 18 files in the forms of pandas, R, Spa
 
 | fault | now |
 | --- | --- |
-| [B179](679-b179-mqtt-shares-with-one-client-id-lose-messages.md) | |
+| [B179](bugs/679-b179-mqtt-shares-with-one-client-id-lose-messages.md) | |
 | `2027-01-08-10:00` was read in silence as midnight at an offset of ten hours, whatever `--time-zone` said. | It is refused as ambiguous. |
 | An IMEI that a spreadsheet had saved as `3.56938E+14` became a key, so that many devices were one. | It is refused, unless the key has `{imei:text}`. |
 | A bridge whose clock was ahead set live readings aside as expired, and did not write them. | It does both. A run of them still stops it, and the reason names its clock. |

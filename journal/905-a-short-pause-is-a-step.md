@@ -2,7 +2,7 @@
 
 ## Problem
 
-[B177](677-b177-a-pause-under-two-seconds.md): after a pause of under 2 s, a server stamped cells that expired early by it. Steps are never dropped, so a busy machine must cause none.
+[B177](bugs/677-b177-a-pause-under-two-seconds.md): after a pause of under 2 s, a server stamped cells that expired early by it. Steps are never dropped, so a busy machine must cause none.
 
 ## Options
 

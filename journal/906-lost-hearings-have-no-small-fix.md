@@ -2,7 +2,7 @@
 
 ## Problem
 
-[B175](675-b175-a-cell-returns-with-lost-revisions.md). Two executions leave the next leader the same records. In one, a server was heard, a cell expired, and the masters lost those records.
+[B175](bugs/675-b175-a-cell-returns-with-lost-revisions.md). Two executions leave the next leader the same records. In one, a server was heard, a cell expired, and the masters lost those records.
 In the other, the server was paused, stamped a cell with the same timestamp, and died. The first cell must stay away, and the second must be kept. So the fix must act before a cell is hidden.
 
 ## Options

@@ -4,7 +4,7 @@ A second reader compared each test that was changed, replaced or deleted since 7
 
 ## What broke
 
-- [B182](682-b182-a-journal-is-dropped-while-a-segment-and-its-mark-are-away.md), a silent loss that the fix of B178 had left.
+- [B182](bugs/682-b182-a-journal-is-dropped-while-a-segment-and-its-mark-are-away.md), a silent loss that the fix of B178 had left.
 - **A server that was heard only in polls still counted as ended by a trusted outage.** Storage nodes that restarted could then hide its later pause. That lasted until its clocks were next read, and was shown only in the judge.
 
 ## Strictness that was restored

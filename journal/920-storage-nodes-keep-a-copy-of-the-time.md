@@ -2,7 +2,7 @@
 
 ## Problem
 
-[B175](675-b175-a-cell-returns-with-lost-revisions.md): cells expired by records that the masters then lost unnoticed. [906](906-lost-hearings-have-no-small-fix.md) showed that a fix must act before a cell is hidden.
+[B175](bugs/675-b175-a-cell-returns-with-lost-revisions.md): cells expired by records that the masters then lost unnoticed. [906](906-lost-hearings-have-no-small-fix.md) showed that a fix must act before a cell is hidden.
 A second case turned up here: the step of `tern confirm-time --expire` could be lost in the same way, and all that it had expired then returned.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[B181](681-b181-commands-judge-expiry-by-their-own-clock.md): `put`, `add`, `import` and the bridges judged expiry by their own clock.
+[B181](bugs/681-b181-commands-judge-expiry-by-their-own-clock.md): `put`, `add`, `import` and the bridges judged expiry by their own clock.
 
 ## Options
 

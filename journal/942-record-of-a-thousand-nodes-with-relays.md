@@ -81,7 +81,7 @@ In run 8 the machine was cut off first, so its leases had to run out.
    Nothing moves tablets off such a machine. The worst ones changed within minutes, so leaving them out did not help.
 3. **Recoveries keep their times, but 2,000 writers are slow to return.** That is the price of their backing off. A cold start misses its aim ([944](944-a-cold-start-of-a-thousand-nodes.md)).
 
-They also showed [B186](686-b186-a-late-worker-stalls-a-replay.md) and [B187](687-b187-a-large-catalog-is-never-flushed-for-a-trim.md).
+They also showed [B186](bugs/686-b186-a-late-worker-stalls-a-replay.md) and [B187](bugs/687-b187-a-large-catalog-is-never-flushed-for-a-trim.md).
 
 ## Smaller runs
 

@@ -15,7 +15,7 @@ These are the seconds at which each stage ended, from the logs of [942](942-reco
 | the vote is over, and a master leads | 20 | 12 | 13 | 13 | A node whose check of the vote was slow rests before the next. Each lists the storage nodes once, and not eight times. |
 | the servers have joined | 24 | 18 | 20 | 16 | A mirror no longer sorts its records for each change, which was a quarter of a server's CPU. This stage got no shorter. |
 | most tablets are dealt out | 34 | 28 | 28 | 22 | The master sizes its lists first, and lets garbage take 30% of a large heap. |
-| all are served | 88 | 41 | 49 | 34 | [B186](686-b186-a-late-worker-stalls-a-replay.md) had cost 40 s. |
+| all are served | 88 | 41 | 49 | 34 | [B186](bugs/686-b186-a-late-worker-stalls-a-replay.md) had cost 40 s. |
 
 Reasoned, and not built:
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[B188](688-b188-a-short-pause-shortens-a-life.md) and [B189](689-b189-trust-in-ntp-excuses-a-late-write.md) were what four rounds of fixes had left of one kind: a paused server stamps a cell too early.
+[B188](bugs/688-b188-a-short-pause-shortens-a-life.md) and [B189](bugs/689-b189-trust-in-ntp-excuses-a-late-write.md) were what four rounds of fixes had left of one kind: a paused server stamps a cell too early.
 Each case came from an exception that took the lack of evidence as good news. There was one for limits of up to 2 s, for silences of up to 2 s, for servers that agreed with one another, and for outages that NTP had measured.
 
 ## Options
