@@ -2,7 +2,7 @@
 
 The changelog had this list, a line for each patch. It is kept for its details of formats, calls and costs.
 
-The numbers are those of the [journal](README.md#bugs-by-number). Some bugs are fixed only in part: see the [known issues](../README.md#known-issues).
+The numbers are those of the [journal](bugs/README.md). Some bugs are fixed only in part: see the [known issues](../README.md#known-issues).
 
 - Masters keep out one of 7b6468c or before that missed their start and wakes with other records, and log a warning (B114). A sound one is let in after two calls to it, or after up to 3 s more if it answers no client.
 - A master that wakes among masters of an earlier version answers nothing until etcd's hash of their keys agrees, and starts again if it differs (B114). After each election, every master's answers and watches wait for two calls to the others.

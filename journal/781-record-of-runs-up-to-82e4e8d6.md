@@ -261,4 +261,4 @@ Every run kept up, and every answer was right. The host was busy at first and th
 | the limits on latency held | no, no, no | no, yes, yes |
 | cores taken by the host | 3.55, 1.06, 0.14 | 2.52, 0.66, 0.06 |
 
-All these runs use the native client. What the fixes cost the gateway and administration is described in the [journal](README.md#bugs-by-number). Only B40's cost was measured there, in single runs.
+All these runs use the native client. What the fixes cost the gateway and administration is described in the [journal](bugs/README.md). Only B40's cost was measured there, in single runs.

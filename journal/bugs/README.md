@@ -1,6 +1,6 @@
 # Bugs, by number
 
-Each entry says how the bug showed, its cause, the fix, the test and the cost. The [known issues](../README.md#known-issues) have those that are open.
+Each entry says how the bug showed, its cause, the fix, the test and the cost. The [known issues](../../README.md#known-issues) have those that are open.
 
 - [504](504-b4-described-rule-not-in-force.md) B4: a rule was described before it was in force
 - [513](513-b13-dropped-table-still-served.md) B13: a table that "did not exist" was still served
