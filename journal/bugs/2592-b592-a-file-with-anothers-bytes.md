@@ -11,13 +11,12 @@ No checksum of a section depends on its file, so that it can be copied anywhere.
 
 ## Fix
 
-**It is open, and none was built.** A row does not have its file's size. So to see the trailer takes a listing and a read before the first read of each file, and a record of the files that have passed.
-The better fix is a checksum of the section in its slice. That changes the catalog's format and the memory of every tablet, and does nothing for stored files.
+Each section has a random salt in its slice, which is XORed into the stored checksum of every piece: see [1180](../1180-a-salt-a-file-for-each-table-and-no-marks.md).
 
 ## Test
 
-`sim.TestBugAFileWithAnOlderOnesBytesIsRead` is the expected failure.
+`sim.TestBugAFileWithAnOlderOnesBytesIsRead`, and `sstable.TestAnotherSectionOfTheSameLayoutIsDamage`, which also overwrites a file whose footer is cached.
 
 ## Cost
 
-None.
+Six bytes for each slice of a catalog row. Two sections from before cluster version 7 can still be confused, until `tern compact` has rewritten them.

@@ -133,7 +133,7 @@ func TestBugAFileWithAnOlderOnesBytesIsRead(t *testing.T) {
 			return
 		}
 		if got, err := get(site.within(serviceLimit), site.admin, "a"); err == nil {
-			testkit.KnownBug(t, 592)("the row has the value %q", got)
+			t.Errorf("the row has the value %q", got)
 		} else if !strings.Contains(err.Error(), "damaged") {
 			t.Errorf("the read does not call the file damaged: %v", err)
 		}

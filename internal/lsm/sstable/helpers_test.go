@@ -43,8 +43,9 @@ func (f *file) ReadAt(_ context.Context, _ ids.File, off int64, p []byte, verify
 // add appends a section, handing its cells over in spans of many lengths.
 func (f *file) add(t testing.TB, cells []cell.Cell) (Section, Stats) {
 	t.Helper()
-	s := Section{Offset: int64(f.Len())}
+	s := Section{Offset: int64(f.Len()), Salt: 0x5a17 + uint32(f.Len())}
 	w, b := newWriter(f), blocktest.Block(cells)
+	w.Salt = s.Salt
 	for from, n := 0, 1; from < len(cells); from, n = from+n, n*7%1009 {
 		must(t, w.Add(block.Span{Block: b, From: from, To: min(from+n, len(cells))}))
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // newIndexes holds the indexes and footers of the files that this process wrote last, as they
-// are stored. It is safe for concurrent use.
+// are stored but without salt. It is safe for concurrent use.
 //
 // Without them, a read of a section first waits for a storage node to send its index. The
 // Cache has only those that are often read, and parsed they take five times the room. As stored

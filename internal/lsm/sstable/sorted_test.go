@@ -276,8 +276,10 @@ func TestDamage(t *testing.T) {
 func TestGoldenFile(t *testing.T) {
 	cells := blocktest.Shape(blocktest.Messy).Rows(20, 0, 10)
 	var current file
-	current.add(t, cells)
+	salted, _ := current.add(t, cells)
 	older, err := os.ReadFile("testdata/messy-version-1.section")
+	must(t, err)
+	unsalted, err := os.ReadFile("testdata/messy.section")
 	must(t, err)
 	var bare bytes.Buffer
 	w, b := newWriter(&bare), blocktest.Block(cells)
@@ -286,11 +288,43 @@ func TestGoldenFile(t *testing.T) {
 	_, _, err = w.Finish()
 	must(t, err)
 	noFilters := testkit.Golden(t, "testdata/messy-no-filters.section", bare.Bytes())
-	for _, stored := range [][]byte{testkit.Golden(t, "testdata/messy.section", current.Bytes()), older, noFilters} {
+	for i, stored := range [][]byte{testkit.Golden(t, "testdata/messy-salted.section", current.Bytes()), unsalted, older, noFilters} {
 		c, s := NewCache(&file{Buffer: *bytes.NewBuffer(stored)}, ampleBytes), Section{Length: int64(len(stored))}
+		if i == 0 {
+			s = salted
+		}
+		found, err := c.Sections(t.Context(), s.File, s.Length)
+		if must(t, err); !slices.Equal(found, []Section{s}) {
+			t.Errorf("without the catalog, %v is found for %v", found, s)
+		}
 		checkScan(t, c, s, cells, keys.Range{}, ScanOptions{Wanted: new(cell.Unbounded())})
 		for i := 0; i < len(cells); i += 5 {
 			checkScan(t, c, s, cells, keys.Single(cells[i].Row), ScanOptions{})
+		}
+	}
+}
+
+// The bytes change after the footer and the indexes have been cached, or before.
+func TestAnotherSectionOfTheSameLayoutIsDamage(t *testing.T) {
+	cells := fleet.Rows(20, 0, 200)
+	for _, otherSalt := range []uint32{0, 1} {
+		for _, warm := range []bool{false, true} {
+			var src file
+			s, _ := src.add(t, cells)
+			c := NewCache(&src, ampleBytes)
+			if warm {
+				checkScan(t, c, s, cells, keys.Single(cells[0].Row), ScanOptions{})
+			}
+			src.Reset()
+			w, b := newWriter(&src), blocktest.Block(cells)
+			w.Salt = otherSalt
+			must(t, w.Add(block.Span{Block: b, To: b.Len()}))
+			length, _, err := w.Finish()
+			must(t, err)
+			testkit.Equal(t, "the other section's length", length, s.Length)
+			if got, err := drain(c.Scan(t.Context(), s, keys.Single(cells[len(cells)-1].Row), ScanOptions{})); !errs.Is(err, errs.Corrupt) {
+				t.Errorf("salt %d, warm %v: read %d cells, with the error %v", otherSalt, warm, len(got), err)
+			}
 		}
 	}
 }
