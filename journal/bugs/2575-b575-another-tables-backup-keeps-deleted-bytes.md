@@ -10,12 +10,12 @@ One flush had put both tables into one file. [B561](2561-b561-deleted-bytes-in-s
 
 ## Fix
 
-None was built. It takes rewriting a backup's files, or copying a table out of shared files before each backup, which then no longer costs only metadata.
+No file holds two tables: see [1180](../1180-a-salt-a-file-for-each-table-and-no-marks.md).
 
 ## Test
 
-The case "backed up" of `sim.TestBugACompactionLeavesDeletedBytesInASharedFile` is the expected failure.
+The case "backed up" of `sim.TestBugACompactionLeavesDeletedBytesInASharedFile`, and `sim.TestNoFileHoldsTwoTables`.
 
 ## Cost
 
-None.
+A flush writes a file for each of its tables, and takes at most 16 tables. Backups from before cluster version 7 keep their shared files until they are deleted.
