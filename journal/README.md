@@ -397,6 +397,10 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [2001](2001-record-of-what-the-fixes-cost.md) What the fixes cost: none seen in calm running, more CPU with a zone down
 - [2002](2002-record-of-the-check-after-the-fixes.md) The check after the fixes: no lost write or wrong answer on one machine, and five stalls of up to 2.13 s
 
+## Growth
+
+- [1180](1180-a-salt-a-file-for-each-table-and-no-marks.md) A salt in each checksum, a file for each table, and cuts with no marks
+
 ## Bugs
 
 Each bug has an entry in [bugs/](bugs/README.md).

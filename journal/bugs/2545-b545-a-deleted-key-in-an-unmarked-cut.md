@@ -13,12 +13,13 @@ An independent test killed the master there, and saw it in 3 runs of 3. Another 
 
 ## Fix
 
-None. To move every cut that has no row would undo the splits that people make ahead of a load. Small, idle tablets merge by themselves.
+The mark is gone. After `tern compact`, every cut that is no prefix of a live row moves up to one, and an empty tablet merges leftwards. A cut of the catalog that is in the way is removed first.
+See [1180](../1180-a-salt-a-file-for-each-table-and-no-marks.md).
 
 ## Test
 
-`sim.TestBugADeletedRowsKeyStaysInACutThatIsOlderThanTheRow` is the expected failure.
+`sim.TestBugADeletedRowsKeyStaysInACutThatIsOlderThanTheRow`, `sim.TestBugAHalfMovedCutStays` and `sim.TestBugADeletedRowsKeyStaysWhereTheCatalogIsCut`.
 
 ## Cost
 
-None.
+A compaction undoes splits that were made ahead of a load, which undoes B574 and costs only time. Where the catalog was cut at the key, etcd's own log has it until that is rotated.

@@ -46,16 +46,8 @@ func TestBugACompactionPassesOverATabletThatHasJustMoved(t *testing.T) {
 			}
 			return world.Proceed
 		})()
-		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c e m ")
+		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c e ")
 		testkit.Equal(t, "the moved tablet's server", st.rows(notes)[2].Owner.Name, st.receiver.Name)
-	})
-}
-
-// B574. Every key in the first two tablets begins with their start.
-func TestBugACompactionMergesEmptyTabletsWithConsecutiveStarts(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
-		st.compactCutsAtDeletedRows("k1", "k2", "k3")
-		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "k1 k2 l m ")
 	})
 }
 
@@ -65,7 +57,7 @@ func TestBugANewLeaderForgetsWhatACompactionHadLeftToErase(t *testing.T) {
 		st.put("carol", "kept")
 		st.compactCutsAtDeletedRows("bob")
 		st.killMasters()()
-		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c m ")
+		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c ")
 		time.Sleep(time.Minute)
 		testkit.Equal(t, "the erasures that are left", st.erasures(), 0)
 	})
@@ -80,7 +72,7 @@ func TestBugAnErasureThatTimedOutCountsAsDone(t *testing.T) {
 		time.Sleep(90 * time.Second)
 		testkit.Equal(t, "the erasures that are left meanwhile", st.erasures(), 1)
 		stop()
-		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c m ")
+		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c ")
 		time.Sleep(time.Minute)
 		testkit.Equal(t, "the erasures that are left", st.erasures(), 0)
 	})
@@ -119,7 +111,7 @@ func TestBugANewLeaderLeavesTheKeyOfAMovedCutInALog(t *testing.T) {
 		time.Sleep(time.Second)
 		stop()
 		restart()
-		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c m ")
+		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c ")
 		time.Sleep(time.Minute)
 		testkit.Equal(t, "the file with the key", st.fileWith([]byte(key)), "")
 	})

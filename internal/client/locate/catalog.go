@@ -3,6 +3,7 @@ package locate
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -40,7 +41,7 @@ func CatalogOwner(d *wire.Directory, at Place) string {
 }
 
 // reach returns the keys of a table that one look-up can answer for, around a place: an answer ends with its catalog tablet.
-// It goes by the directory last heard, which may lack some cuts. The result always holds the place.
+// It goes by the directory last heard, whose cuts may be out of date. The result always holds the place.
 func (d *Directory) reach(table ids.Table, at Place) (reach keys.Range) {
 	d.mu.Lock()
 	latest := d.latest
@@ -130,7 +131,7 @@ func (m *Map) List(ctx context.Context) ([]wire.Location, error) {
 	if err != nil {
 		return nil, err
 	}
-	bounds := [][]byte{nil} // No tablet lies across a cut in the catalog.
+	bounds := [][]byte{nil} // Each is a tablet's start, unless the directory is out of date.
 	for _, root := range directory.Catalog {
 		if cut, ok := bytes.CutPrefix(root.Range.Start, wire.CatalogKey(m.table, nil)); ok && len(cut) > 0 {
 			bounds = append(bounds, cut)
@@ -144,10 +145,15 @@ func (m *Map) List(ctx context.Context) ([]wire.Location, error) {
 		listing.Go(func() (err error) { parts[i], err = m.list(ctx, bounds[i], bounds[i+1]); return err })
 	}
 	if err := listing.Wait(); err != nil {
+		if errors.Is(err, errMerged) {
+			_, _ = m.directory.Refresh(ctx) // If this fails, so does the next listing, which asks again.
+		}
 		return nil, err
 	}
 	return slices.Concat(parts...), nil
 }
+
+var errMerged = errs.New(errs.NotServing, "tablets were merged while they were being listed")
 
 func (m *Map) list(ctx context.Context, start, end []byte) (all []wire.Location, _ error) {
 	for request := (wire.LocateRequest{Table: m.table, Key: start, Ahead: wire.MaxLocations - 1}); ; {
@@ -156,10 +162,13 @@ func (m *Map) list(ctx context.Context, start, end []byte) (all []wire.Location,
 			return nil, err
 		}
 		if !bytes.Equal(reply.Tablets[0].Range.Start, request.Key) {
-			return nil, errs.New(errs.NotServing, "tablets were merged while they were being listed")
+			return nil, errMerged
 		}
 		all = append(all, reply.Tablets...)
-		if request.Key = all[len(all)-1].Range.End; keys.CompareEnds(request.Key, end) >= 0 {
+		request.Key = all[len(all)-1].Range.End
+		if beyond := keys.CompareEnds(request.Key, end); beyond > 0 {
+			return nil, errMerged
+		} else if beyond == 0 {
 			return all, nil
 		}
 	}

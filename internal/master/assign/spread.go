@@ -1,6 +1,7 @@
 package assign
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -75,8 +76,7 @@ func (a *Assigner) CutCatalog(ctx context.Context, cuts [][]byte) {
 }
 
 // mendCatalog takes away the catalog's cuts at the rows of tables that are gone.
-// Otherwise every backup of a large table would leave keys in etcd for ever. No ID is
-// used twice, so nobody can be counting on such a cut. No other is ever removed.
+// Otherwise every backup of a large table would leave keys in etcd for ever.
 func (a *Assigner) mendCatalog(ctx context.Context) error {
 	roots := a.Catalog.Roots() // First, so that the table of each cut has been recorded.
 	if len(roots) < 2 {
@@ -97,4 +97,16 @@ func (a *Assigner) mendCatalog(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// UncutCatalog removes the catalog's cut at the row of a table's tablet, if it has one, so that the tablet can be
+// merged leftwards. It reports false if it has to be called again.
+func (a *Assigner) UncutCatalog(ctx context.Context, table ids.Table, start []byte) (bool, error) {
+	seam := wire.CatalogKey(table, start)
+	roots := a.Catalog.Roots()
+	i := slices.IndexFunc(roots, func(root wire.Location) bool { return bytes.Equal(root.Range.End, seam) })
+	if i < 0 {
+		return true, nil
+	}
+	return a.Join(ctx, catalog.Table(), catalog.Bare(roots[i]), "they were cut at a key that has no row")
 }

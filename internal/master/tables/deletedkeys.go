@@ -14,7 +14,8 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 )
 
-// moveCutsOffDeletedRows sees that no tablet begins at the key of a row that is gone. Only keys that have no rows change their tablet.
+// moveCutsOffDeletedRows sees that every tablet but the first begins at a prefix of a row that it has, so that no cut tells of a deleted row.
+// Only keys that have no rows change their tablet. It goes by the present state alone, so it also finishes what an earlier leader began.
 func (t *Manager) moveCutsOffDeletedRows(table schema.Table) (failure error) {
 	if t.Version() < registry.Safeguards {
 		return nil
@@ -45,7 +46,7 @@ func (t *Manager) moveCutsOffDeletedRows(table schema.Table) (failure error) {
 	return failure
 }
 
-// vacate gives control.Vacate to the tablet that begins where a listed one did, and reports whether it has cut a piece off.
+// vacate gives control.Vacate to the tablet that begins where a listed one did, and reports whether an empty tablet now begins there.
 func (t *Manager) vacate(ctx context.Context, row catalog.Row) (bool, error) {
 	for retry := new(backoff.Backoff); ; {
 		staying, err := t.serverMgr.Order(ctx, []catalog.Row{row}, control.Order{Verb: control.Vacate})
@@ -74,8 +75,12 @@ func (t *Manager) mergeAtEnd(ctx context.Context, table schema.Table, before key
 		if err != nil {
 			return err
 		}
-		done, err := t.assigner.Join(ctx, now.Table, rows[len(rows)-1], "a tablet began at a deleted row")
-		if done || errs.KindOf(err).Final() {
+		done, err := t.assigner.UncutCatalog(ctx, table.ID, before.End)
+		if done {
+			done, err = t.assigner.Join(ctx, now.Table, rows[len(rows)-1], "a tablet began at a key that has no row")
+		}
+		// The catalog may have been cut there again meanwhile, which is a failed precondition.
+		if done || errs.KindOf(err).Final() && !errs.Is(err, errs.Precondition) {
 			return err
 		}
 		if ended := retry.Wait(ctx); ended != nil {

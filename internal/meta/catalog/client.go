@@ -345,23 +345,39 @@ func (c *Client) Rows(ctx context.Context, table ids.Table, r keys.Range, skip S
 // collect keeps something of each row of a Scan. It leaves out the catalog's tablets that fail with errs.Corrupt, and returns one such failure.
 func collect[T any](ctx context.Context, c *Client, table ids.Table, r keys.Range, skip Skip, keep func(*Row) T) (_ []T, damage, _ error) {
 	parts := c.Parts(table, r)
-	found, failures := make([][]T, len(parts)), make([]error, len(parts))
-	parallel.Each(callsAtOnce, parts, func(i int, part keys.Range) {
+	type scanned struct {
+		kept        []T
+		first, last keys.Range // Of the rows.
+		err         error
+	}
+	found := parallel.Map(callsAtOnce, parts, func(part keys.Range) (s scanned) {
 		for row, err := range c.Scan(ctx, table, part, skip) {
-			if failures[i] = err; err != nil {
-				return
+			if err != nil {
+				return scanned{err: err}
 			}
-			found[i] = append(found[i], keep(&row))
+			if len(s.kept) == 0 {
+				s.first = row.Range
+			}
+			s.kept, s.last = append(s.kept, keep(&row)), row.Range
 		}
+		return s
 	})
-	for i, err := range failures {
-		if errs.Is(err, errs.Corrupt) {
-			found[i], damage = nil, err
-		} else if err != nil {
-			return nil, nil, err
+	var all []T
+	var last keys.Range
+	for _, s := range found {
+		switch {
+		case errs.Is(s.err, errs.Corrupt):
+			damage = s.err
+		case s.err != nil:
+			return nil, nil, s.err
+		case len(s.kept) > 0:
+			if len(all) > 0 && last.Covers(s.first) && s.first.Covers(last) { // One tablet lies across both parts.
+				s.kept = s.kept[1:]
+			}
+			all, last = append(all, s.kept...), s.last
 		}
 	}
-	return slices.Concat(found...), damage, nil
+	return all, damage, nil
 }
 
 // RowAt returns the row of the tablet that holds key.
@@ -443,8 +459,8 @@ func (c *Client) Dropped(ctx context.Context, table schema.Table, missing error)
 	return errs.Is(err, errs.NotFound) || err == nil && (record.ID != table.ID || record.Stage == registry.Dropping)
 }
 
-// Parts cuts a range of a table's keys where the catalog is known to be cut. No
-// tablet lies across such a cut, or ever will.
+// Parts cuts a range of a table's keys where the catalog is known to be cut. A
+// tablet lies across such a cut only if an erasure has since removed the cut.
 func (c *Client) Parts(table ids.Table, r keys.Range) (parts []keys.Range) {
 	prefix := wire.CatalogKey(table, nil)
 	for _, root := range c.roots.All() {

@@ -101,6 +101,8 @@ func (tg *Group) abandon(lost []*tabletState) {
 	tg.replace(lost, nil)
 }
 
+var errStraddles = errs.New(errs.Precondition, "the catalog is itself cut between these tablets, so they cannot be joined")
+
 // reshape replaces the rows of locked, adjacent tablets by others for the same keys.
 func (tg *Group) reshape(batch []*tabletState, next []*catalog.Row) (applied bool, _ error) {
 	old := make([]catalog.Row, len(batch))
@@ -112,7 +114,7 @@ func (tg *Group) reshape(batch []*tabletState, next []*catalog.Row) (applied boo
 	case err != nil:
 		return false, err
 	case outcomes[0] == catalog.Straddles:
-		return false, errs.New(errs.Precondition, "the catalog is itself cut between these tablets, so they cannot be joined")
+		return false, errStraddles
 	case outcomes[0] == catalog.Conflict:
 		tg.abandon(batch)
 	}
