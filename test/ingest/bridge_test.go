@@ -195,7 +195,7 @@ func TestABridgeRefusesWhatCannotWork(t *testing.T) {
 		mqtt + " --key {time}":                           "--topic",
 		mqtt + " --topic a/#/b --key {time}":             "whole last one",
 		mqtt + " --topic $share/g/a --key {time}":        "a --client-id of its own",
-		mqtt + " --topic a --key {@key}{time}":           "only Kafka",
+		mqtt + " --topic a --key {@key}#{time}":          "only Kafka",
 		mosquitto.command() + " --share 3/2":             "bad --share",
 		mosquitto.command() + " --family none":           "families of readings: r",
 		mosquitto.command() + " --broker-ca x":           "mqtts://",

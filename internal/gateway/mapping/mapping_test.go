@@ -51,7 +51,7 @@ func TestRecordsBecomeRowsOrAreRefusedWithTheirCause(t *testing.T) {
 			"p\x002027-01-08/2027-01-08T09/2027-01-08T09:00/2027-01-08T09:00:00Z/2027-01-08T09:00:00.001Z @1900 v=1"},
 		{"{a}#{b}#{n}", "", `{"a":7,"b":8,"n":42,"v":1}`, "7#8#00000000000000000042 @-1 v=1"},
 		{"{a}#{n:text}", "", `{"a":7,"n":42,"v":1}`, "7#42 @-1 v=1"},
-		{"{device}-{n:4}", "", `{"device":"truck-7","n":12.0,"v":1}`, "truck-7-0012 @-1 v=1"},
+		{"{device:text}-{n:4}", "", `{"device":"truck-7","n":12.0,"v":1}`, "truck-7-0012 @-1 v=1"},
 
 		{usual, "", `{"DEVICE":"a","Device":"b",` + at + `}`, "bad: has both"},
 		{usual, "", `{"device":"a",` + at + `,"v":1,"v":2}`, "bad: two values"},
@@ -116,7 +116,7 @@ func TestKeysSortAsTheirTimesAndNumbersDo(t *testing.T) {
 func TestBadTemplatesAreRefused(t *testing.T) {
 	for key, cause := range map[string]string{
 		"": "names no field", "device": "names no field", "{a}#{b": "brace", "{}": "no name", "{a:%d}": "format", "{a:0}": "format",
-		"{a}{b}": "separator", "{a}{n:4}{b}": "separator", "{a:day}#{b:s}": "two times",
+		"{a}{b}": "separator", "{a}{time}": "{a:text}", "{a}#{b}{n:4}": "{b:text}", "{a}{n:4}{b}": "separator", "{a:day}#{b:s}": "two times",
 	} {
 		if _, err := New(key, "", "", Times{}); !strings.Contains(fmt.Sprint(err), cause) {
 			t.Errorf("%q: got %v, want %q", key, err, cause)

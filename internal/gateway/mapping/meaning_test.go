@@ -45,13 +45,20 @@ func TestBugIntervalsAreNoOffsetsAndEveryDayHasAStart(t *testing.T) {
 	}
 }
 
-// B242.
+// B242 and B660.
 func TestBugNoNameRunsIntoAnothersPrefix(t *testing.T) {
 	for _, c := range []struct{ key, name, want string }{
 		{"{id}#{time}", "bus#7", "another separator"},
 		{"{id}|{n:4}", "bus|7", "another separator"},
 		{"{id}#state", "bus#7", "another separator"},
 		{"{id}__{n:text}", "north_", "another separator"},
+		{"{id}/{n:6}", "bus/7", "another separator"},
+		{"{id}-{time}", "truck-7", "{id:text}"},
+		{`{id}\x00{time}`, `bus\u00007`, "another separator"},
+		{"{id}#{time}", `\u0001#7`, "another separator"},
+		{"{n}#{id}.x", "1.5", "another separator"},
+		{"{id:text}-{n:4}", "truck-7", "truck-7-0001 "},
+		{"{id:text}{n:4}", "bus", "bus0001 "},
 		{"{id:text}#{n:4}", "bus#7", "bus#7#0001 "},
 		{"{id}", "bus#7", "bus#7 "},
 	} {
@@ -87,18 +94,5 @@ func TestBugABinaryKeyKeepsTheBytesThatLookLikeSpaces(t *testing.T) {
 		row, err := m.NewMapper().Map([]Field{{[]byte(c.field), []byte(c.value)}, {[]byte("v"), []byte("1")}}, 1)
 		testkit.Check(t, err)
 		testkit.Equal(t, "the key", string(row.Key), c.value)
-	}
-}
-
-// B347.
-func TestBugOrdinaryNamesAndBinaryKeysMayContainTheSeparatorBeforeATime(t *testing.T) {
-	for _, c := range []struct{ field, separator, value, want string }{
-		{"id", "-", "truck-7  ", "truck-7"}, {"id", ":", "0a:1b", "0a:1b"}, {"@key", "#", "\x00\x00\x00#", "\x00\x00\x00#"},
-	} {
-		m, err := New("{"+c.field+"}"+c.separator+"{time:day}", "", "", Times{})
-		testkit.Check(t, err)
-		row, err := m.NewMapper().Map([]Field{{[]byte(c.field), []byte(c.value)}, {[]byte("time"), []byte("8s")}, {[]byte("v"), []byte("1")}}, 1)
-		testkit.Check(t, err)
-		testkit.Equal(t, "the key", string(row.Key), c.want+c.separator+"1970-01-01")
 	}
 }

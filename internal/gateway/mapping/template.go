@@ -17,9 +17,7 @@ import (
 var timeWidths = map[string]int{"time": 26, "ms": 23, "s": 19, "minute": 16, "hour": 13, "day": 10}
 
 var (
-	placeholder = regexp.MustCompile(`\{([^{}]*)\}`)
-	// partOfNames matches what truck-7, a MAC address or a topic has in it anyway.
-	partOfNames  = regexp.MustCompile(`^[-_.:/ ]$`)
+	placeholder  = regexp.MustCompile(`\{([^{}]*)\}`)
 	numberFormat = regexp.MustCompile(`^0?([1-9]\d?)(?:\.([1-9]\d?))?$`)
 )
 
@@ -37,7 +35,7 @@ type part struct {
 	digits, decimals int // Zero unless it is a number.
 	suffix           []byte
 	// separator is what no name may contain, since a scan of one name's rows ends its prefix so. It is
-	// the punctuation with which suffix begins, or else all of it, unless that is partOfNames.
+	// the punctuation with which suffix begins, or else all of it.
 	separator []byte
 	// delimited says that only suffix shows where the field ends, since it and a later one have no fixed width.
 	delimited bool
@@ -72,9 +70,6 @@ func parseTemplate(text string) (t template, err error) {
 		if word := bytes.IndexFunc(literal, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }); word > 0 {
 			p.separator = literal[:word]
 		}
-		if partOfNames.Match(p.separator) {
-			p.separator = nil
-		}
 		t.parts = append(t.parts, p)
 	}
 	return t, nil
@@ -100,6 +95,7 @@ func parsePart(text string) (part, error) {
 }
 
 // delimit finds the part that orders the rows, and those that could run into a later one, so that two readings would share a key.
+// It refuses a name with no separator after it, since the rows of bus10 would lie among those of bus1.
 func (t *template) delimit() error {
 	if n := len(t.parts); n > 1 {
 		t.parts[n-1].orders = t.parts[n-1].format == ""
@@ -116,6 +112,9 @@ func (t *template) delimit() error {
 			}
 		}
 		last = p
+	}
+	if last != nil && last != &t.parts[len(t.parts)-1] && last.format == "" && len(last.suffix) == 0 {
+		return fmt.Errorf("nothing shows where {%s} ends: put a separator such as # after it or, if all its values have one length, write {%[1]s:text}", last.name)
 	}
 	return nil
 }
@@ -137,22 +136,25 @@ func (p *part) appendText(key, value []byte, binary bool) ([]byte, error) {
 				"save it in full, or write {%[1]s:text} in --key", p.name, value)
 		}
 	}
+	from := len(key)
 	if p.orders && isPlainNumber(value) {
-		return appendAnyNumber(key, value), nil
+		key = appendAnyNumber(key, value)
+	} else {
+		key = append(key, value...)
 	}
-	if p.delimited && endsEarly(key, value, p.suffix) {
+	if p.delimited && endsEarly(key[from:], p.suffix) {
 		return key, fmt.Errorf("its %s, %.64q, contains the %q that ends it in the key: choose another separator in --key", p.name, value, p.suffix)
 	}
-	if p.format == "" && endsEarly(key, value, p.separator) && keys.IsText(value) {
+	if p.format == "" && endsEarly(key[from:], p.separator) {
 		return key, fmt.Errorf("its %s, %.64q, contains the %q that ends it in the key, so its rows could lie among another's: "+
-			"choose another separator in --key, or write {%[1]s:text}", p.name, value, p.separator)
+			"choose another separator in --key, or allow that with {%[1]s:text}", p.name, value, p.separator)
 	}
-	return append(key, value...), nil
+	return key, nil
 }
 
-// endsEarly reports whether a separator is found before its place after a value. It uses the room after key.
-func endsEarly(key, value, separator []byte) bool {
-	return len(separator) > 0 && bytes.Index(append(append(key[len(key):], value...), separator...), separator) < len(value)
+// endsEarly reports whether a separator is found before its place after a value. It uses the room after value.
+func endsEarly(value, separator []byte) bool {
+	return len(separator) > 0 && bytes.Index(append(value, separator...), separator) < len(value)
 }
 
 // appendTime writes RFC 3339 in UTC, at a fixed width.
