@@ -35,3 +35,14 @@ Without that, such a field is a bad line. So some text exports of 0.1.0 need `--
 `c++\x86\x64` and `c#\x86` are doubted too. `transfer.TestBugAPathInAnExportsLayoutIsImportedAsAByte` and `TestAnExportVouchesForAllThatMayBeAPath` show both sides. A case in `ambiguity_test.go` asserted the guess, and now has the quotes.
 
 That doubted nearly all Latin-1 text, so [B577](2577-b577-earlier-exports-were-refused.md) narrowed it to likely paths. `transfer.TestBugAPathThatIsSpeltLikeLatin1IsImportedAsBytes` shows the rest, and is expected to fail.
+
+## Closed
+
+Each narrowing of the guess left a file that it misread, because a path and an export have the same bytes. So the guess is gone: a field with `\x` needs `--escaped` or `--literal`, as in the HTTP API.
+Ten patterns and the export's vouching are deleted. That also ends the unlisted guess at "plainly binary" fields, by which `logs\x00` and `data\xff` were stored as bytes in any layout.
+
+Parquet needs no flag where the file itself says: in a binary column, and if its schema is an export's. The prototype of this fix refused binary columns too, since the reader spells their bytes with escapes.
+
+The cost is that most exports of binary data now need `--escaped`. `tern export` says so when it has written an escape.
+
+`transfer.TestBugNoEscapeIsGuessed` and `TestABinaryColumnOfParquetNeedsNoFlag` test it. [The list of tests that went](../1141-tests-of-imports-that-were-replaced.md) has the rest.

@@ -1,4 +1,4 @@
-# B618: a Parquet page of nulls is called damaged under Brotli
+# B618: a Parquet page of nulls was called damaged under Brotli
 
 ## How it showed
 
@@ -6,16 +6,16 @@ The test for [B617](2617-b617-a-parquet-page-of-nulls-was-called-damaged.md) tri
 
 ## Cause
 
-As in B617.
+As in B617. Its wrapper takes away the library's limit on a page's decoded size, and a few bytes of Brotli can expand to fill the memory, so Brotli was left unwrapped.
 
 ## Fix
 
-None. B617's wrapper takes away the library's limit on a page's decoded size, and a few bytes of Brotli can expand to fill the memory. The fix belongs in parquet-go.
+The library hands a codec a buffer of the page's stated size. `boundedBrotli` stops one byte after that buffer's end, and the library then refuses the page.
 
 ## Test
 
-The Brotli case of `transfer.TestBugAParquetPageOfNullsIsCalledDamaged` is the expected failure.
+`transfer.TestBugAParquetPageOfNullsIsCalledDamaged`, and `TestABrotliPageIsNotDecodedFarPastItsStatedSize`.
 
 ## Cost
 
-None.
+A new Brotli reader for each page.

@@ -26,7 +26,7 @@ func TestImportAndExportResume(t *testing.T) {
 	pipe, err := os.OpenFile(source, os.O_RDWR, 0)
 	must(t, err)
 	defer func() { _ = pipe.Close() }()
-	killed := c.tern("import", "t", source)
+	killed := c.tern("import", "t", source, "--escaped")
 	go func() { _, _ = pipe.WriteString(strings.Join(lines[:rows/2], "")) }()
 	eventually(t, "the import has saved some progress", func() bool {
 		saved, _ := os.ReadFile(progress)
@@ -40,20 +40,21 @@ func TestImportAndExportResume(t *testing.T) {
 
 	must(t, os.Remove(source))
 	must(t, os.WriteFile(source, []byte(strings.Replace(strings.Join(lines, ""), "00001,", "0000x,", 1)), 0o600))
-	c.tern("import", "t", source).fails("--resume")
+	c.tern("import", "t", source, "--escaped").fails("--resume")
 	c.tern("import", "t", source, "--resume", "--literal").fails("another job")
-	c.tern("import", "t", source, "--resume").fails("not what the earlier run read")
+	c.tern("import", "t", source, "--escaped", "--resume").fails("not what the earlier run read")
 	must(t, os.WriteFile(source, []byte(strings.Join(lines, "")), 0o600))
-	resumed := c.tern("import", "t", source, "--resume", "--json")
+	resumed := c.tern("import", "t", source, "--escaped", "--resume", "--json")
 	resumed.fails("in.csv:2: it has 1 fields", "1 bad line")
 	equal(t, "the counts", resumed.Stdout.String(), fmt.Sprintf(`{"bad_lines":1,"cells":%d}`+"\n", rows))
-	c.tern("import", "t", source, "--resume").fails("finished")
+	c.tern("import", "t", source, "--escaped", "--resume").fails("finished")
 
 	// The export runs out of room in the middle of a line.
 	target := filepath.Join(dir, "out.jsonl")
 	start(t, dir, nil, "/bin/sh", "-c", `ulimit -f 3000; exec "$@"`, "sh", binary(t), "--cluster", c.file(), "export", "t", target).fails("--resume")
 	c.run("split t 15")
-	contains(t, "the export", c.run("export t %s --resume", target), "39,999 cells")
+	export := c.tern("export", "t", target, "--resume")
+	contains(t, "the export", export.succeeds()+export.Stderr.String(), "39,999 cells", "give --escaped")
 	c.tern("export", "t", target).fails("already")
 
 	text, err := os.ReadFile(target)

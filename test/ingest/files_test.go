@@ -42,7 +42,8 @@ func TestDuckDBReadsAnExportAndWritesWhatAnImportReads(t *testing.T) {
 	r.duckDB(`COPY (FROM 'out.parquet') TO 'again.parquet'`)
 	testkit.Check(t, r.client.DropTable(t.Context(), table))
 	r.tern("table create readings r").exits(0)
-	r.tern("import readings again.parquet").exits(0)
+	r.tern("import readings again.parquet --dry-run").exits(1, "--escaped")
+	r.tern("import readings again.parquet --escaped").exits(0)
 	testkit.Equal(t, "the cells that went through DuckDB", r.cells(), stored)
 
 	r.duckDB(`COPY (SELECT 'a' AS device, INTERVAL 3 DAY AS span) TO 'odd.parquet'`)

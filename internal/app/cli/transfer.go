@@ -60,6 +60,7 @@ func (a *app) importCommand() *cobra.Command {
 With --key it takes ordinary records, such as device,time,lat,lon. The template makes each
 row's key, one field is the timestamp, and the others become columns. Without --key it takes
 what 'tern export' writes, and CSV with a header such as key,timestamp,r:speed,r:fuel.
+A field with \x in it then needs --escaped, as an export does, or --literal.
 A file whose name ends in .gz, .zst, .bz2 or .xz is decompressed.
 
 A line that is malformed, or could mean two things, is reported by its number and left out.
@@ -67,15 +68,15 @@ The other lines are written, and the exit code is then 1.
 
 Each line is written as soon as it arrives. When interrupted, the import first writes
 the lines that it has read, says how far it came, and exits with 1. So it does if a pipe
-ends in the middle of a line, which is not written.`,
+or an export ends in the middle of a line, which is not written.`,
 		Example: `  tern import readings fleet.csv --key '{device}#{time}' --dry-run
   tern import readings fleet.jsonl.gz --key '{device}#{ts}' --time ts --time-unit ms
-  tern import readings readings.csv --resume
+  tern import readings export.csv --escaped --resume
   zcat readings.jsonl.gz | tern import readings - --format jsonl --progress-file readings.progress`,
 	}
 	parseJob := addJob(cmd)
 	literal := cmd.Flags().Bool("literal", false, `take \xNN for four characters, and not for a byte`)
-	escaped := cmd.Flags().Bool("escaped", false, `take \xNN for a byte, even where it could be text`)
+	escaped := cmd.Flags().Bool("escaped", false, `take \xNN for a byte, as an export in CSV or JSON Lines means it`)
 	cmd.MarkFlagsMutuallyExclusive("literal", "escaped")
 	flags := addMapping(cmd)
 	cmd.MarkFlagsMutuallyExclusive("key", "escaped")
@@ -206,7 +207,8 @@ func (a *app) exportCommand() *cobra.Command {
 		Long: `Write every version of every cell to a new file, or to the standard output if FILE is -.
 
 Tablets are read side by side, so the rows are in key order only with --workers 1.
-Until it is whole, the file is called FILE.partial.`,
+Until it is whole, the file is called FILE.partial.
+Bytes that are not text are written as \xNN, so import CSV or JSON Lines with --escaped.`,
 		Example: `  tern export readings readings.jsonl
   tern export readings readings.jsonl --resume
   tern export readings - --format csv --prefix truck-7# --workers 1`,
@@ -239,6 +241,9 @@ func runExport(ctx context.Context, ex *transfer.Export, path string, out *outpu
 	err := progress.Show(os.Stderr, "export", gauge, func() error { return ex.ToFile(ctx, path) })
 	if cells := int(ex.Cells.Load()); err == nil {
 		out.either(map[string]int{"cells": cells}, func() { out.printf("Exported %s.\n", count(cells, "cell")) })
+		if ex.HasEscapes.Load() {
+			_, _ = fmt.Fprintf(os.Stderr, "%s has bytes that are written as \\xNN: to import it, give --escaped.\n", path)
+		}
 	}
 	return err
 }

@@ -100,10 +100,10 @@ func TestWhatIsAmbiguousIsABadLine(t *testing.T) {
 		{rows + `k,1,bin\x86`, "", "--literal", 1},
 		{rows + `k,1,\x00ff12`, "", "--literal", 1},
 		{rows + `k,1,C:\x01` + "\n" + `l,1,..\x01.log` + "\n" + `m,1,open d:\x0a1`, "", "--literal", 3},
-		{rows + `u:\x00\x07,1,user:\x01`, "u:\x00\x07 f:a@1=user:\x01", "", 0},
+		{rows + `u:\x00\x07,1,user:\x01`, "", "--escaped", 1},
 		{rows + `D:\xdata,1,v`, "", "--literal", 1},
-		{rows + `k\x00,1,\xc3\xa9` + "\n" + `l,1,C:\logs\a.log`, "k\x00 f:a@1=é|" + `l f:a@1=C:\logs\a.log`, "", 0},
-		{cellHeader + "\n" + `k,f,a,1,D:\x64` + "\n" + `k,f,b,"1",a\x86`, "k f:b@1=a\x86", "--literal", 1},
+		{rows + `k\x00,1,\xc3\xa9` + "\n" + `l,1,C:\logs\a.log`, `l f:a@1=C:\logs\a.log`, "--escaped", 1},
+		{cellHeader + "\n" + `k,f,a,1,D:\x64` + "\n" + `k,f,b,"1",a\x86` + "\n", "", "--literal", 2},
 		{object(`"value":"C:\\fw\\x64\\ecu.bin"`), "", "--literal", 1},
 		{object(`"value":"bin\\x86"`), "", "--literal", 1},
 		{rows + "a,1,x\nb,,y\n", "a f:a@1=x", "3-3: its timestamp is empty", 1},
@@ -160,9 +160,9 @@ func TestAFlagSettlesWhetherAFieldIsAPathOrBytes(t *testing.T) {
 		escapes     Escapes
 		field, want string
 	}{
-		{Escaped, `bin\x86`, "bin\x86"}, {Literal, `bin\x86`, `bin\x86`}, {Cautious, `truck-7\x00`, "truck-7\x00"}, {Literal, `truck-7\x00`, `truck-7\x00`},
+		{Escaped, `bin\x86`, "bin\x86"}, {Literal, `bin\x86`, `bin\x86`}, {Escaped, `truck-7\x00`, "truck-7\x00"}, {Literal, `truck-7\x00`, `truck-7\x00`},
 	} {
-		if got, bad := r.outcome(&Import{Escapes: c.escapes}, fmt.Sprint("t", i), CSV, cellHeader+"\nk,f,a,1,"+c.field); got != "k f:a@1="+c.want {
+		if got, bad := r.outcome(&Import{Escapes: c.escapes}, fmt.Sprint("t", i), CSV, cellHeader+"\nk,f,a,1,"+c.field+"\n"); got != "k f:a@1="+c.want {
 			t.Errorf("%+v gave %q, and the bad lines %s", c, got, bad)
 		}
 	}
@@ -196,7 +196,7 @@ func TestAFileAsPeopleSaveItGivesTheCleanFilesCells(t *testing.T) {
 	}
 }
 
-func TestAnExportOfDoubtfulCellsComesBackWithoutFlags(t *testing.T) {
+func TestAnExportOfDoubtfulCellsComesBack(t *testing.T) {
 	r := newRig(t)
 	from := r.job("from", CSV)
 	for i, ts := range []tern.Timestamp{0, 46395, 270108, 20270108, 1799398800, 1799398800000, nine, 20270108090000123, 1 << 62} {
@@ -205,7 +205,7 @@ func TestAnExportOfDoubtfulCellsComesBackWithoutFlags(t *testing.T) {
 		}
 	}
 	for _, from.Format = range formats {
-		if got, bad := r.outcome(new(Import), string(from.Format), from.Format, r.exportText(from, 1)); got != strings.Join(r.cells("from"), "|") || bad != "" {
+		if got, bad := r.outcome(&Import{Escapes: Escaped}, string(from.Format), from.Format, r.exportText(from, 1)); got != strings.Join(r.cells("from"), "|") || bad != "" {
 			t.Errorf("%s came back as %q, with the bad lines %s", from.Format, got, bad)
 		}
 	}

@@ -7,11 +7,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
 var (
 	decimalComma = regexp.MustCompile(`^[-+]?(\d+|\d{1,3}(` + groupMark + `\d{3})+),\d+([eE][-+]?\d+)?$`)
 	wholeGroups  = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(` + groupMark + `\d{3})+$`)
+	monthAndYear = regexp.MustCompile(`^(0?[1-9]|1[0-2])\.(19|20)\d\d$`)
 	ungrouped    = strings.NewReplacer(".", "", " ", "", "\u00a0", "", "\u202f", "", "'", "", "’", "", ",", ".")
 )
 
@@ -26,6 +29,8 @@ const (
 	sureComma                     // As in 52,5.
 	pointOrGroup                  // As in 1.234.
 	pointGroups                   // As in 1.234.567, which may also be a version.
+	longFraction                  // As in 52.52001 or 0.125, which is a surePoint that no version or date has.
+	noFraction                    // As in 987. Only a survey notes it.
 )
 
 // markedNumber is a value in a CSV line that has a mark.
@@ -45,6 +50,9 @@ func (e *entries) readNumber(field, value []byte, d dialect, isName bool) ([]byt
 	n := markedNumber{field: field, text: text, mark: markOf(text)}
 	if e.decimal == "comma" {
 		return e.readByComma(n, value, isName)
+	}
+	if e.surveys {
+		n.mark |= fractionOf(n)
 	}
 	switch {
 	case n.mark == sureComma && (d.separator != ',' || !isName):
@@ -79,7 +87,7 @@ func (e *entries) readByComma(n markedNumber, value []byte, isName bool) ([]byte
 }
 
 func (n *markedNumber) doubt() error {
-	return fmt.Errorf("the point in %s may set thousands apart, and the lines above do not settle that for %s: "+
+	return fmt.Errorf("the point in %s may set thousands apart, and the other lines do not settle that for %s: "+
 		"save the file with one decimal mark and none between thousands, or give --decimal point to store all numbers as they are", n.text, n.field)
 }
 
@@ -112,9 +120,37 @@ func isAddress(text []byte) bool {
 type decimalMarks struct {
 	anywhere mark
 	byField  map[string]mark
+	// whole, unless it is nil, returns the marks of the whole file, or nil if those cannot be had.
+	whole func() *decimalMarks
 }
 
-// judge must be given the lines in order. A number such as 1.234 is bad unless its own column bears out how it was read.
+// fractionOf returns longFraction, noFraction or zero.
+func fractionOf(n markedNumber) mark {
+	_, fraction, _ := bytes.Cut(n.text, []byte("."))
+	switch {
+	case n.mark == surePoint && len(fraction) >= len("125") && !monthAndYear.Match(n.text):
+		return longFraction
+	case mapping.IsDigits(string(bytes.TrimLeft(n.text, "+-"))):
+		return noFraction
+	}
+	return 0
+}
+
+// fileSettles reports whether the whole file shows that the point in a column's 1.234 is a decimal point. It must have no decimal comma.
+// Another column counts only by a long fraction, and not for a column that has a number such as 987, which is how thousands look.
+func (m *decimalMarks) fileSettles(field []byte) bool {
+	if m.whole == nil {
+		return false
+	}
+	file := m.whole()
+	if file == nil || file.anywhere&sureComma != 0 {
+		return false
+	}
+	column := file.byField[string(field)]
+	return column&pointGroups == 0 && (column&surePoint != 0 || file.anywhere&longFraction != 0 && column&noFraction == 0)
+}
+
+// judge must be given the lines in order. A number such as 1.234 is bad unless its own column, or the whole file, bears out how it was read.
 func (m *decimalMarks) judge(l *line) {
 	if m.byField == nil {
 		m.byField = map[string]mark{}
@@ -133,7 +169,7 @@ func (m *decimalMarks) judge(l *line) {
 				n.needs = surePoint
 			}
 		}
-		if l.why == nil && (shown&against != 0 || shown&n.needs != n.needs) {
+		if l.why == nil && (shown&against != 0 || shown&n.needs != n.needs && (n.needs != surePoint || !m.fileSettles(n.field))) {
 			l.why = n.doubt()
 		}
 	}

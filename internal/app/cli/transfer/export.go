@@ -36,6 +36,8 @@ type Export struct {
 
 	// How far it has come: cells over all its runs, and tablets in this one.
 	Cells, Tablets, TabletsDone atomic.Int64
+	// HasEscapes says that this run has written \x to a text, whose import then needs Escaped.
+	HasEscapes atomic.Bool
 
 	appendRow func([]byte, tern.Row) []byte
 	packer    *zstd.Encoder // Of the lines that a Parquet file will be made from.
@@ -239,10 +241,20 @@ func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left [
 // writePassage makes a frame of a passage that is compressed, so the file can end after any.
 func (ex *Export) writePassage(out io.Writer, p passage) error {
 	if ex.packer == nil {
-		return p.writeTo(out)
+		return p.writeTo(io.MultiWriter(out, escapeWatcher{ex}))
 	}
 	ex.packer.Reset(out)
 	return cmp.Or(p.writeTo(ex.packer), ex.packer.Close())
+}
+
+// escapeWatcher sets HasEscapes.
+type escapeWatcher struct{ *Export }
+
+func (w escapeWatcher) Write(text []byte) (int, error) {
+	if w.Format != Parquet && bytes.Contains(text, []byte(`\x`)) {
+		w.HasEscapes.Store(true)
+	}
+	return len(text), nil
 }
 
 // chooseLines sets appendRow.

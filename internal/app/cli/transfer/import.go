@@ -75,7 +75,8 @@ type Import struct {
 	noted  bool   // OnNote has had a note of the mapping.
 	badCRC uint32 // Of the numbers of BadLines.
 
-	isOwnParquet bool // An export has written the file.
+	escapedColumns [valueField + 1]bool // Of a Parquet file, by fieldNames: those that are bytes, or that an export wrote.
+	reread         func() io.ReadCloser // Gives the text again from its start. It is nil for a pipe.
 }
 
 // backlog is the chunks that have been read, and not yet taken to be written.
@@ -189,8 +190,9 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 		stop(fmt.Errorf("writing row %s: %w", keys.Quote(row), err))
 	})
 	read := &backlog{chunks: make(chan *chunk, readAheadBytes/chunkOverheadBytes), room: semaphore.NewWeighted(readAheadBytes)}
+	order := im.newSequence(ctx, text.dialect, blank)
 	go im.readChunks(writing, text, parse, blank, earlier, read)
-	err = im.writeChunks(writing, read, writer, earlier)
+	err = im.writeChunks(writing, read, writer, order, earlier)
 	if err = cmp.Or(err, writer.close()); err != nil {
 		err = cmp.Or(context.Cause(writing), err)
 	} else {
@@ -279,22 +281,24 @@ func (im *Import) prepare(ctx context.Context, text *cutter, timestamp tern.Time
 	for _, f := range table.Families {
 		blank.families = append(blank.families, schema.Family{Name: f.Name, Aggregate: f.Aggregate, Rule: f.Rule})
 	}
-	if im.Readings == nil {
-		parse, err := im.parser(text, blank)
-		return parse, blank, err
+	if im.Readings != nil {
+		blank.escapes, blank.mapping = Literal, im.Readings.Mapping
+		family, err := blank.mapping.Family(table)
+		if err != nil {
+			return nil, blank, err
+		}
+		blank.mapping.CompareWith(ctx, im.Client.Table(im.Table), family.Name, func(read func() error) error { return read() })
+		blank.readingsFamily = blank.families.Find([]byte(family.Name))
 	}
-	blank.escapes, blank.mapping = Literal, im.Readings.Mapping
-	family, err := blank.mapping.Family(table)
-	if err != nil {
-		return nil, blank, err
-	}
-	blank.mapping.CompareWith(ctx, im.Client.Table(im.Table), family.Name, func(read func() error) error { return read() })
-	parse, err := im.readingsParser(text, blank.families.Find([]byte(family.Name)))
+	parse, err := im.parser(text, blank, im.OnNote)
 	return parse, blank, err
 }
 
 // parser reads the header, if the format has one.
-func (im *Import) parser(text *cutter, blank entries) (parser, error) {
+func (im *Import) parser(text *cutter, blank entries, note func(string)) (parser, error) {
+	if im.Readings != nil {
+		return im.readingsParser(text, blank.readingsFamily, note)
+	}
 	switch im.Format {
 	case JSONLines:
 		return parseJSON, nil
@@ -310,14 +314,14 @@ func (im *Import) parser(text *cutter, blank entries) (parser, error) {
 }
 
 // readingsParser is parser for Readings.
-func (im *Import) readingsParser(text *cutter, family *schema.Family) (parser, error) {
+func (im *Import) readingsParser(text *cutter, family *schema.Family, note func(string)) (parser, error) {
 	switch im.Format {
 	case JSONLines:
 		return jsonReadings(family, Literal), nil
 	case Parquet:
 		return jsonReadings(family, Escaped), nil
 	}
-	h, err := im.Readings.readHeader(text, family, im.OnNote)
+	h, err := im.Readings.readHeader(text, family, note)
 	if err != nil {
 		return nil, err
 	}
@@ -384,8 +388,8 @@ type course struct {
 }
 
 // writeChunks writes nothing until it has passed what the earlier run did, and found it unchanged.
-func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writers, earlier checkpoint) (err error) {
-	r := &course{Import: im, writer: writer, earlier: earlier, now: earlier, saved: earlier, passed: earlier.Bytes == 0}
+func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writers, order sequence, earlier checkpoint) (err error) {
+	r := &course{Import: im, writer: writer, order: order, earlier: earlier, now: earlier, saved: earlier, passed: earlier.Bytes == 0}
 	r.recent = versions{latest: map[uint64]version{}, resumable: earlier, stream: im.stampsAsItReads()}
 	im.Cells.Store(earlier.Cells)
 	im.Expired.Store(earlier.Expired)

@@ -50,10 +50,10 @@ func (im *Import) Open(file *os.File) (text io.ReadCloser, done func() float64, 
 	case im.Format == Parquet:
 		read = new(atomic.Int64)
 		text, size, err = im.openParquet(file, size, read)
-	case ending != "":
-		text = &textReader{ReadCloser: decompress(counted, ending)}
 	default:
-		text = &textReader{ReadCloser: io.NopCloser(counted)}
+		if text = textOf(counted, ending); !im.Pipe {
+			im.reread = func() io.ReadCloser { return textOf(io.NewSectionReader(file, 0, size), ending) }
+		}
 	}
 	return text, func() float64 {
 		if size == 0 { // A pipe has none.
@@ -61,6 +61,14 @@ func (im *Import) Open(file *os.File) (text io.ReadCloser, done func() float64, 
 		}
 		return float64(read.Load()) / float64(size)
 	}, err
+}
+
+// textOf takes an ending from CutCompression.
+func textOf(in io.Reader, ending string) io.ReadCloser {
+	if ending != "" {
+		return &textReader{ReadCloser: decompress(in, ending)}
+	}
+	return &textReader{ReadCloser: io.NopCloser(in)}
 }
 
 // Verify reads a compressed file through, unless it is a pipe. Damage gives false text long before a checksum shows it.

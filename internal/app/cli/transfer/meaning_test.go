@@ -23,13 +23,14 @@ type meaning struct {
 	format             Format
 	times              mapping.Times
 	allData            bool
+	escapes            Escapes
 	values, cause      string
 }
 
 func (r rig) checkMeanings(cases ...meaning) {
 	for i, c := range cases {
 		im, said := r.readings(fmt.Sprint("t", i), cmp.Or(c.format, CSV), "{unused}")
-		im.Decimal, im.AllData, im.Times, im.Readings = c.decimal, c.allData, c.times, nil
+		im.Decimal, im.AllData, im.Times, im.Escapes, im.Readings = c.decimal, c.allData, c.times, c.escapes, nil
 		if c.key != "" {
 			m, err := mapping.New(c.key, "", "f", c.times)
 			testkit.Check(r, err)
@@ -77,6 +78,62 @@ func TestBugAPointBetweenThousandsIsNotStoredAsADecimalPoint(t *testing.T) {
 		meaning{text: "key;f:a\nx;52,5\n", decimal: "comma", values: "52.5"},
 		meaning{text: cellHeader + "\nx,f,a,1,\"52,5\"\n", values: "52,5"},
 	)
+}
+
+// B661.
+func TestBugAFileWithTabsMayShowItsDecimalPointAnywhere(t *testing.T) {
+	const doubt = "may set thousands apart"
+	cases := []meaning{
+		{text: "id;a;b\nx;52.50001;12.600\n", values: "52.50001|12.600"},
+		{text: "id;a;b\nx;12.600;52.50001\n", values: "12.600|52.50001"},
+		{text: "id;a;b\nx;12.600;\ny;12.601;0.125\n", values: "12.600|12.601|0.125"},
+		{text: "id;a\nx;13.405\ny;13.41\n", values: "13.405|13.41"},
+		{text: "id;a\nx;1.250\n", cause: doubt},
+		{text: "id;firmware;km\nx;2.1;1.250\n", cause: doubt},
+		{text: "id;month;km\nx;01.2027;1.250\n", cause: doubt},
+		{text: "id;a;km\nx;52.50001;1.250\ny;;987\n", values: "987", cause: doubt},
+		{text: "id;a;km\nx;52.50001;1.250\ny;;1.250.000\n", values: "1.250.000", cause: doubt},
+		{text: "id;a;km\nx;52.50001;1.250\n" + strings.Repeat(";;\n", chunkBytes/2) + "y;52,5;\n", cause: doubt},
+		{text: "id;km\nx;1.250\nkm;id\n52.50001;y\n", cause: doubt},
+	}
+	var all []meaning
+	for _, c := range cases {
+		for _, separator := range []string{"\t", "|"} {
+			all = append(all, meaning{text: strings.ReplaceAll(c.text, ";", separator), key: "{id}", values: c.values, cause: c.cause})
+		}
+	}
+	r := newRig(t)
+	r.checkMeanings(append(all,
+		meaning{text: "key\tf:a\tf:b\nx\t12.600\t52.50001\n", values: "12.600|52.50001"},
+		meaning{text: cases[0].text, key: "{id}", cause: doubt})...)
+	cells, bad := r.outcome(&Import{Pipe: true}, "piped", CSV, "key\tf:a\tf:b\nx\t52.50001\t12.600\n")
+	testkit.Equal(t, "a pipe, whose later lines may have commas, is doubted", cells == "" && strings.Contains(bad, doubt), true)
+}
+
+// B662.
+func TestBugInfluxDBsAnnotationsArePassedOver(t *testing.T) {
+	const header, key = ",result,table,_time,_value,device\n", "{device}#{table}#{_time:s}"
+	annotations := []string{"#group,false,false,false,false,true\n", "#datatype,string,long,dateTime:RFC3339,double,string\n", "#default,_result,,,,\n"}
+	var cases []meaning
+	for subset := range 1 << len(annotations) {
+		above := ""
+		for i, line := range annotations {
+			if subset>>i&1 == 1 {
+				above += line
+			}
+		}
+		first, second := above+header+",,0,2027-01-08T09:00:00Z,61,a\n\n", above+header+",,1,2027-01-08T09:00:00Z,40.125,a\n\n"
+		for _, text := range []string{first + second, strings.ReplaceAll(first+second, "\n", "\r\n"), "\ufeff" + first + "\ufeff" + second} {
+			cases = append(cases, meaning{text: text, key: key, values: "61|40.125"})
+		}
+		cases = append(cases,
+			meaning{text: first, key: "{device}#{table}", values: "2027-01-08T09:00:00Z|61"},
+			meaning{text: first + strings.Replace(second, "table,_time,_value", "_value,_time,table", 1), key: key, values: "61", cause: "second header"},
+			meaning{text: first + "#datatype,string,string\n,error,reference\n,out of memory,\n", key: key, values: "61", cause: "has 3 fields"})
+	}
+	newRig(t).checkMeanings(append(cases,
+		meaning{text: "id,a\n#group,1\n", key: "{id}", values: "1"},
+		meaning{text: "#default,2027-01-08T09:00:00Z,1\nid,time,a\n", key: "{id}#{time}", cause: "may be a reading"})...)
 }
 
 // B245 and B307.
@@ -189,7 +246,7 @@ func TestBugAnExportHasNoFormulaAndItsSumsComeBack(t *testing.T) {
 \x3d6*7,sum,,1,\x31\x32\x33\x34\x35\x36\x37\x38
 `)
 	for _, from.Format = range []Format{CSV, JSONLines, Parquet} {
-		im := &Import{Job: r.job(string(from.Format), from.Format), Timestamp: tern.ServerTime, OnBad: func(_, _ int64, why error) { t.Error(why) }}
+		im := &Import{Job: r.job(string(from.Format), from.Format), Escapes: Escaped, Timestamp: tern.ServerTime, OnBad: func(_, _ int64, why error) { t.Error(why) }}
 		testkit.Check(t, r.importFile(im, "in", []byte(r.exportText(from, 1))))
 		testkit.Equal(t, "the copy", fmt.Sprint(r.cells(im.Table)), fmt.Sprint(r.cells("from")))
 	}

@@ -15,102 +15,74 @@ import (
 	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
-// B376 and B489.
-func TestBugAPathIsNotImportedAsAByte(t *testing.T) {
+// B376 and B489. Each text is a path to one writer, and bytes to another.
+func TestBugNoEscapeIsGuessed(t *testing.T) {
+	type foreign parquetCell
 	var cases []meaning
-	unlikeAnExport := []string{`bin\x64`, `sdk\x86\x64`, `build\x64\x86_64`, `sdk\x86\x64.tar.gz`, `C:\x64\x64dbg.exe`, `\x64\x86_64`, `café\x64\x86`, `out\x64\xdata`,
-		`c++\x86\x64`, `c#\x86\x64`, `[old]\x64\x86`}
-	for _, path := range unlikeAnExport {
-		object := fmt.Sprintf(`{"key":"k","cells":[{"family":"f","qualifier":"a","timestamp":1,"value":%q}]}`, path)
-		var file strings.Builder
-		testkit.Check(t, writeParquet(&file, strings.NewReader("k\tf\ta\t1\t"+path+"\n")))
-		cases = append(cases,
-			meaning{text: cellHeader + "\nk,f,a,1," + path + "\n", cause: "--literal"},
-			meaning{text: cellHeader + "\n" + path + ",f,a,1,v\n", cause: "--literal"},
-			meaning{text: object, format: JSONLines, cause: "--literal"},
-			meaning{text: file.String(), format: Parquet, cause: "--literal"})
-	}
-	for _, path := range append(unlikeAnExport, `bin\x86`, `lib\x86_64`, `out\xdata`, `logs\x01`, `run7\x01.log`, `C:\x86`, `$(Out)\x86`, `\xdeadbeef`,
-		`sdk\x86\x86_64`, `C:\x86\xdata`, `$(Out)\x86\x86`, `logs\x01.tar.gz`, `logs\x01_a\x02_b`) {
-		cases = append(cases,
-			meaning{text: "key,f:a\nk," + path + "\n", cause: "--literal"},
-			meaning{text: cellHeader + "\nk,f,a,2027-01-08T09:00:00Z," + path + "\n", cause: "--literal"})
-	}
-	newRig(t).checkMeanings(cases...)
-}
-
-// B376.
-func TestBugAPathInAnExportsLayoutIsImportedAsAByte(t *testing.T) {
-	var cases []meaning
-	for _, path := range []string{`bin\x86`, `lib\x86_64`, `out\xdata`, `logs\x01`, `C:\x86`, `c++\x86`, `c#\x86`, `sdk\x86\x86_64`} {
-		type schema parquetCell
-		var file strings.Builder
-		testkit.Check(t, parquet.Write(&file, []schema{{"k", "f", "a", 1, path}}))
-		cases = append(cases,
-			meaning{text: cellHeader + "\nk,f,a,1," + path + "\n", cause: "--literal"},
-			meaning{text: cellHeader + "\n" + `"k","f","a","1","` + path + "\"\n", cause: "--literal"},
-			meaning{text: fmt.Sprintf(`{"key":%q,"cells":[{"family":"f","qualifier":"a","timestamp":1,"value":"v"}]}`, path), format: JSONLines, cause: "--literal"},
-			meaning{text: file.String(), format: Parquet, cause: "--literal"})
-	}
-	newRig(t).checkMeanings(cases...)
-}
-
-// B376. The path must be kept, or its line refused.
-func TestBugAPathThatIsSpeltLikeLatin1IsImportedAsBytes(t *testing.T) {
-	got, bad := newRig(t).outcome(&Import{}, "t", CSV, cellHeader+"\n"+`k,f,a,1,out\xfeed`+"\n")
-	if got != `k f:a@1=out\xfeed` && !strings.Contains(bad, "--literal") {
-		testkit.KnownBug(t, 376)("the import stored %q, and set aside %q", got, bad)
-	}
-}
-
-// B577. The lines are as 0.1.0 exports them.
-func TestBugAnExportThatDoesNotVouchNeedsNoFlagForLatin1OrBinary(t *testing.T) {
-	r, tables := newRig(t), 0
 	for spelt, raw := range map[string]string{
-		`M\xfcller`: "M\xfcller", `21\xb0C`: "21\xb0C", `caf\xe9`: "caf\xe9", `Gr\xf6\xdfe`: "Gr\xf6\xdfe", `it\x92s`: "it\x92s",
-		`truck\x10\x96\x01`: "truck\x10\x96\x01", `a\x01b`: "a\x01b", `red\x1b[0m`: "red\x1b[0m", `truck-7\xff`: "truck-7\xff",
+		`out\xfeed`: "out\xfeed", `M\xfcller`: "M\xfcller", `logs\x00`: "logs\x00", `data\xff`: "data\xff", `bin\x86`: "bin\x86", `C:\x64`: "C:d",
+		`a\x01\x02`: "a\x01\x02", `one\x0atwo`: "one\ntwo", `C:\x5cx64`: `C:\x64`, `\xdeadbeef`: "\xdeadbeef",
 	} {
-		for format, text := range map[Format]string{
-			CSV:       cellHeader + "\nk,f,a,1," + spelt,
-			JSONLines: fmt.Sprintf(`{"key":"k","cells":[{"family":"f","qualifier":"a","timestamp":1,"value":%q}]}`, spelt),
-		} {
-			tables++
-			got, bad := r.outcome(&Import{}, fmt.Sprint("t", tables), format, text+"\n")
-			testkit.Equal(t, text, got+bad, "k f:a@1="+raw)
+		for at := range 3 {
+			f := []string{"k", "a", "v"}
+			f[at] = spelt
+			var file strings.Builder
+			testkit.Check(t, parquet.Write(&file, []foreign{{f[0], "f", f[1], 1, f[2]}}))
+			for _, c := range []meaning{
+				{text: fmt.Sprintf("%s\n%s,f,%s,1,%s\n", cellHeader, f[0], f[1], f[2])},
+				{text: fmt.Sprintf("%s\n%s,f,%s,\"1\",%s\n", cellHeader, f[0], f[1], f[2])}, // As exports once marked their own lines.
+				{text: fmt.Sprintf("key,f:%s\n%s,%s\n", f[1], f[0], f[2])},
+				{text: fmt.Sprintf(`{"key":%q,"cells":[{"family":"f","qualifier":%q,"timestamp":1,"value":%q}] }`, f[0], f[1], f[2]), format: JSONLines},
+				{text: file.String(), format: Parquet},
+			} {
+				if at == 2 && len(spelt) == len(`out\xfeed`) {
+					cases = append(cases, meaning{text: c.text, format: c.format, escapes: Escaped, values: raw},
+						meaning{text: c.text, format: c.format, escapes: Literal, values: spelt})
+				}
+				c.cause = "--literal"
+				cases = append(cases, c)
+			}
 		}
 	}
+	newRig(t).checkMeanings(cases...)
 }
 
-// B376.
-func TestAnExportVouchesForAllThatMayBeAPath(t *testing.T) {
-	r := newRig(t)
-	from, parts := r.job("from", CSV), []string{"", "a", "\x86", "\x01", ";=", ",", `"`, "C:", "+", "\n", " "}
-	var batch tern.Batch
-	for i := range len(parts) * len(parts) * len(parts) {
-		raw, plain := []byte(parts[i%len(parts)]+parts[i/len(parts)%len(parts)]+parts[i/len(parts)/len(parts)]+"."), fmt.Append(nil, i)
-		batch.Put(raw, "f", nil, 1, nil)
-		batch.Put(raw, "f", plain, 1_800_000_000, nil)
-		batch.Put(plain, "f", raw, 1, nil)
-		batch.Put(append(plain, 'v'), "f", []byte(`a",b`), 1, raw)
+func TestABinaryColumnOfParquetNeedsNoFlag(t *testing.T) {
+	type cell struct {
+		Key       []byte `parquet:"key"`
+		Family    string `parquet:"family"`
+		Qualifier string `parquet:"qualifier"`
+		Timestamp int64  `parquet:"timestamp"`
+		Value     []byte `parquet:"value"`
 	}
-	testkit.Check(t, r.client.Table("from").Write(t.Context(), &batch))
-	for _, from.Format = range []Format{CSV, JSONLines, Parquet} {
-		im := &Import{Job: r.job(string(from.Format), from.Format), Timestamp: tern.ServerTime, OnBad: func(_, _ int64, why error) { t.Error(why) }}
-		testkit.Check(t, r.importFile(im, "in", []byte(r.exportText(from, 1))))
-		testkit.Equal(t, "the copy is whole", slices.Equal(r.cells(im.Table), r.cells("from")), true)
-	}
+	var file strings.Builder
+	testkit.Check(t, parquet.Write(&file, []cell{{[]byte("k\xff"), "f", "a", 1, []byte("\x00\\x64")}, {[]byte("l"), "f", `a\x64`, 1, []byte("v")}}))
+	newRig(t).checkMeanings(meaning{text: file.String(), format: Parquet, values: "\x00\\x64", cause: "2: in 'a"})
 }
 
-func TestBytesAsScriptsWriteThemNeedNoFlag(t *testing.T) {
-	for _, field := range []string{`truck-7#\x6b\x40\x17\x80`, `truck7\x00\x00\x00\x41`, `\x31\x32\x33`, `caf\xc3\xa9`, `one\x0atwo`, `a\x09b`, `C:\x5cx64\x5cx86`} {
-		if mayBePlain([]byte(field), false) {
-			t.Errorf("%s is doubted", field)
+// B352. No cut of an export stores a value that the table did not have, and a cut within a line is an error.
+func TestBugACutExportStoresNoCutValue(t *testing.T) {
+	const first, last = "k,f,a,1,120\n", `l,f,a,1,"1""2"` + "\n"
+	var cases []meaning
+	for end := 1; end < len(first+last); end++ {
+		c := meaning{text: cellHeader + "\n" + (first + last)[:end], cause: "has no line end"}
+		if end >= len(first) {
+			c.values = "120"
 		}
+		if end == len(first) {
+			c.cause = ""
+		}
+		cases = append(cases, c)
 	}
+	newRig(t).checkMeanings(append(cases,
+		meaning{text: cellHeader + "\nk,f,a,1,12", key: "{key}", cause: "has no line end"},
+		meaning{text: "\ufeff" + cellHeader + "\r\nk,f,a,1,12", cause: "has no line end"},
+		meaning{text: "key;family;qualifier;timestamp;value\nk;f;a;1;12", values: "12"},
+		meaning{text: "key,f:a\nk,12", values: "12"})...)
 }
 
 // B488. Each spelling is that of 0.1.0.
-func TestBugAnExportEscapesNoLetterOrDigitAndNeedsNoFlag(t *testing.T) {
+func TestBugAnExportEscapesNoLetterOrDigit(t *testing.T) {
 	r := newRig(t)
 	from := r.job("from", CSV)
 	spellings := map[string]string{
@@ -134,6 +106,9 @@ func TestBugAnExportEscapesNoLetterOrDigitAndNeedsNoFlag(t *testing.T) {
 			}
 		}
 		im := &Import{Job: r.job(string(from.Format), from.Format), Timestamp: tern.ServerTime, OnBad: func(_, _ int64, why error) { t.Error(why) }}
+		if from.Format != Parquet { // Whose schema says that an export wrote it.
+			im.Escapes = Escaped
+		}
 		testkit.Check(t, r.importFile(im, "in", []byte(file)))
 		testkit.Equal(t, "the copy", fmt.Sprint(r.cells(im.Table)), fmt.Sprint(r.cells("from")))
 	}
@@ -190,13 +165,12 @@ func TestBugKeysFromABinaryParquetColumnKeepTheirSpaces(t *testing.T) {
 	testkit.Equal(t, "the cells, after "+said.String(), strings.Join(r.cells("t"), "|"), "a#  f:v@1=1|a#abc\t f:v@1=2|a#abc  f:v@1=3")
 }
 
-func TestBugASecondHeaderOverWordsBecomesARow(t *testing.T) {
-	r := newRig(t)
-	im, _ := r.readings("t", CSV, "{id}")
-	err := r.importFile(im, "in", []byte("id,driver,depot\nvan,ann,north\nbus,bob,south\nvehicle,yard,operator\ncar,east,cy\n"))
-	if cells := r.cells("t"); strings.Contains(fmt.Sprint(cells), "operator") {
-		testkit.KnownBug(t, 245)("the import ended with %v, and stored %q", err, cells)
-	}
+// The fourth line may be another header, or a vehicle. The file has the same bytes either way, and CSV has one header.
+func TestALineOfNewWordsOverWordsIsData(t *testing.T) {
+	newRig(t).checkMeanings(meaning{
+		text: "id,driver,depot\nvan,ann,north\nbus,bob,south\nvehicle,yard,operator\ncar,east,cy\n", key: "{id}",
+		values: "south|bob|cy|east|north|ann|operator|yard",
+	})
 }
 
 // B534.

@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 
+	"github.com/andybalholm/brotli"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress"
 )
@@ -58,7 +60,7 @@ func checkCount(chunk parquet.ColumnChunk) error {
 }
 
 // emptyOrCodec takes no bytes for no values, which is how Java writes a version 2 page of nulls.
-// The library cannot stop a wrapped codec at a page's stated size, so it is only for formats that limit their own expansion.
+// The library cannot stop a wrapped codec at a page's stated size, so it is only for codecs that limit their own expansion.
 type emptyOrCodec struct{ compress.Codec }
 
 func (c emptyOrCodec) Decode(dst, src []byte) ([]byte, error) {
@@ -66,6 +68,15 @@ func (c emptyOrCodec) Decode(dst, src []byte) ([]byte, error) {
 		return dst[:0], nil
 	}
 	return c.Codec.Decode(dst, src)
+}
+
+// boundedBrotli stops once a page is larger than dst, which the library makes as large as the page's stated size.
+type boundedBrotli struct{ compress.Codec }
+
+func (boundedBrotli) Decode(dst, src []byte) ([]byte, error) {
+	page := bytes.NewBuffer(dst[:0])
+	_, err := page.ReadFrom(io.LimitReader(brotli.NewReader(bytes.NewReader(src)), int64(cap(dst))+1)) // The library refuses the excess.
+	return page.Bytes(), err
 }
 
 // hasEveryColumn is false if a column ended early, which the library takes for the end of the row group. No checksum covers a page's count.

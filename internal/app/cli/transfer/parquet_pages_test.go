@@ -102,12 +102,18 @@ func TestBugAParquetPageOfNullsIsCalledDamaged(t *testing.T) {
 			testkit.Equal(t, "bytes of values", h.CompressedPageSize-h.DataPageHeaderV2.V.DefinitionLevelsByteLength, 0)
 			h.DataPageHeaderV2.V.IsCompressed.V = true
 		}))
-		errorf := t.Errorf
-		if codec == format.Brotli {
-			errorf = testkit.KnownBug(t, 618)
-		}
 		if err != nil || text != `{"ID":"1","Speed":null}`+"\n"+`{"ID":"2","Speed":null}`+"\n" {
-			errorf("%v gave %q, %v", codec, text, err)
+			t.Errorf("%v gave %q, %v", codec, text, err)
 		}
+	}
+}
+
+func TestABrotliPageIsNotDecodedFarPastItsStatedSize(t *testing.T) {
+	packed, err := parquet.Brotli.Encode(nil, make([]byte, 1<<20))
+	testkit.Check(t, err)
+	for room, want := range map[int]int{100: 101, 1 << 20: 1 << 20} {
+		page, err := boundedBrotli{}.Decode(make([]byte, 0, room), packed)
+		testkit.Check(t, err)
+		testkit.Equal(t, "the decoded bytes", len(page), want)
 	}
 }

@@ -30,14 +30,13 @@ const (
 func (im *Import) openParquet(in io.ReaderAt, size int64, read *atomic.Int64) (_ io.ReadCloser, rows int64, err error) {
 	defer blameFile(&err)
 	file, err := parquet.OpenFile(in, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(64<<10),
-		parquet.FileCompressionCodecs(emptyOrCodec{&parquet.Snappy}, emptyOrCodec{&parquet.Gzip}))
+		parquet.FileCompressionCodecs(emptyOrCodec{&parquet.Snappy}, emptyOrCodec{&parquet.Gzip}, emptyOrCodec{boundedBrotli{&parquet.Brotli}}))
 	if err != nil {
 		return nil, 0, damaged(err)
 	}
 	columns, err := columnsOf(file)
 	if err == nil && im.Readings == nil {
-		im.isOwnParquet = file.Schema().Name() == parquet.SchemaOf(parquetCell{}).Name()
-		err = readAsExport(columns, im.Escapes)
+		err = im.readAsExport(columns, file.Schema().Name() == parquet.SchemaOf(parquetCell{}).Name())
 	} else if err == nil {
 		markBinary(columns, im.Readings.Mapping)
 	}
@@ -133,16 +132,20 @@ func markBinary(columns []parquetColumn, m *mapping.Mapping) {
 var listIndex = regexp.MustCompile(`\.\d+\b`)
 
 // readAsExport requires the columns of an export, in any order and case. Their texts have escapes of their own.
-func readAsExport(columns []parquetColumn, escapes Escapes) error {
+func (im *Import) readAsExport(columns []parquetColumn, isOwn bool) error {
 	var names []string
 	for i := range columns {
 		c := &columns[i]
 		c.name[0] = strings.ToLower(c.name[0])
 		names = append(names, strings.Join(c.name, ".0"))
-		if t := c.leaf.Type(); t.Kind() == parquet.ByteArray {
-			if _, isText := logicalType(t).(*format.StringType); isText || logicalType(t) == nil && escapes == Literal {
-				c.appendJSON = appendAsItIs
-			}
+		t := c.leaf.Type()
+		_, isText := logicalType(t).(*format.StringType)
+		asItIs := t.Kind() == parquet.ByteArray && (isText || logicalType(t) == nil && im.Escapes == Literal)
+		if asItIs {
+			c.appendJSON = appendAsItIs
+		}
+		if field := fieldNamed(c.name[0]); field >= 0 {
+			im.escapedColumns[field] = isOwn || !asItIs // Any other appendJSON adds the escapes itself.
 		}
 	}
 	if !slices.Equal(slices.Sorted(slices.Values(names)), slices.Sorted(slices.Values(fieldNames))) {
@@ -260,7 +263,6 @@ func appendParquetRow(out []byte, row parquet.Row, columns []parquetColumn) []by
 
 // parseParquetCell takes a row of an export, whose columns readAsExport has checked.
 func (im *Import) parseParquetCell(e *entries, line []byte) (key []byte, err error) {
-	e.vouched = im.isOwnParquet
 	if err := e.readJSON(line, Literal); err != nil {
 		return nil, err
 	}
@@ -273,9 +275,12 @@ func (im *Import) parseParquetCell(e *entries, line []byte) (key []byte, err err
 	case len(field(timestampField)) == 0 && !e.fixedTime:
 		return nil, errBlankTime
 	}
+	e.escaped = im.escapedColumns[qualifierField]
 	qualifier, err := e.unescape(field(qualifierField))
-	if err != nil {
-		return nil, err
+	if err == nil {
+		e.escaped = im.escapedColumns[valueField]
+		err = e.put(field(familyField), qualifier, field(timestampField), field(valueField))
 	}
-	return field(keyField), e.put(field(familyField), qualifier, field(timestampField), field(valueField))
+	e.escaped = im.escapedColumns[keyField]
+	return field(keyField), err
 }

@@ -21,7 +21,7 @@ func (im *Import) Preview(ctx context.Context, in io.Reader, records int64, show
 	if err != nil {
 		return err
 	}
-	var order sequence
+	order := im.newSequence(ctx, text.dialect, blank)
 	for shown := int64(0); shown+im.BadLines.Load() < records; {
 		lines, found, err := text.cut(0)
 		if errors.Is(err, io.EOF) {

@@ -161,6 +161,9 @@ func (r *Readings) whyNoHeader(lines []numberedLine) error {
 func (h *readingsHeader) passOver(above []numberedLine, note func(string)) error {
 	for _, line := range above {
 		fields, _ := h.dialect.appendFields(nil, bytes.Clone(line.text))
+		if h.isAnnotation(fields) {
+			continue
+		}
 		if len(fields) == len(h.names) && !isTitle(bytes.TrimRight(line.text, separators+` "`)) && (h.timeAt < 0 || hasDigitAt(fields, h.timeAt)) {
 			return fmt.Errorf("line %d stands above the header, and may be a reading: move it below, or delete it", line.number)
 		}
@@ -168,6 +171,13 @@ func (h *readingsHeader) passOver(above []numberedLine, note func(string)) error
 	}
 	return nil
 }
+
+// isAnnotation reports whether a line is one of those that InfluxDB puts above each table. It cannot be a reading, since its first field has no name.
+func (h *readingsHeader) isAnnotation(fields [][]byte) bool {
+	return len(h.names[0]) == 0 && len(fields) > 0 && slices.Contains(annotations, string(fields[0]))
+}
+
+var annotations = []string{"#group", "#datatype", "#default"}
 
 // nameColumns makes the names the same however a spreadsheet or a database has capitalised them.
 func (h *readingsHeader) nameColumns(note func(string)) (err error) {
@@ -230,6 +240,8 @@ func (h *readingsHeader) checkFields(e *entries) error {
 	switch fields := e.fields; {
 	case !slices.ContainsFunc(fields, func(f []byte) bool { return len(bytes.TrimSpace(f)) > 0 }):
 		return errEmptyRow
+	case h.isAnnotation(fields):
+		return errAnnotation
 	case slices.EqualFunc(fields, h.names, h.repeatsName):
 		return errSameHeader
 	case e.mayBeHeader() && h.isHeader(fields):

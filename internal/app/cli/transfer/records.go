@@ -22,7 +22,7 @@ const shortLineBytes = 32
 // signalDelay is how long a signal may take to arrive here, after it has ended the producer of a pipe.
 const signalDelay = 200 * time.Millisecond
 
-var errNoLineEnd = errors.New("has no line end, so the program that wrote it may have stopped in the middle of it")
+var errNoLineEnd = errors.New("has no line end, so the program that wrote it may have stopped in the middle of it (if it is whole, add the line end)")
 
 // byteOrderMark is how spreadsheets begin a file.
 const byteOrderMark = "\ufeff"
@@ -42,6 +42,8 @@ type cutter struct {
 	bareReturns bool // See findLineEnd.
 	// pipe says that the input also ends if its producer dies, perhaps in the middle of a line.
 	pipe bool
+	// exported says that it has had an export's header. Tern ends every line, so a last one without its end has been cut.
+	exported bool
 	// Once interrupt has ended, the end of the input is not believed: the same signal may
 	// have stopped its producer in the middle of a line. Once reading has, no more is read.
 	interrupt, reading context.Context
@@ -107,7 +109,7 @@ func (c *cutter) nextEnd(from int) (end int, found bool) {
 			return c.line, true
 		}
 	}
-	if c.pipe || !errors.Is(c.err, io.EOF) || from == len(c.pending) {
+	if c.pipe || c.exported || !errors.Is(c.err, io.EOF) || from == len(c.pending) {
 		return 0, false
 	}
 	if c.line < len(c.pending) { // The last line has no line end.
@@ -157,6 +159,7 @@ func (c *cutter) appendRecord(records []record, from, to int) []record {
 	r := record{from: c.afterMark(from), first: c.lines + 1, last: c.lines + c.joined}
 	r.to = r.from + len(bytes.TrimSuffix(bytes.TrimSuffix(c.pending[r.from:to], []byte("\n")), []byte("\r")))
 	c.lines, c.joined = r.last, 0
+	c.exported = c.exported || string(c.pending[r.from:r.to]) == cellHeader
 	if len(bytes.TrimLeft(c.pending[r.from:r.to], " \t\r")) == 0 {
 		return records
 	}

@@ -8,6 +8,7 @@ import (
 // What a parser says of the records that are no data.
 var (
 	errEmptyRow    = errors.New("all its fields are empty")
+	errAnnotation  = errors.New("it describes the columns")
 	errSameHeader  = errors.New("it repeats the header")
 	errOtherHeader = errors.New("it is a second header, which differs from the first: import each part by itself")
 	errLikeHeader  = fmt.Errorf("%w. If it is data, give --all-data", errOtherHeader)
@@ -17,7 +18,7 @@ var errUnderOtherHeader = errors.New("it stands under a second header, so its fi
 
 // passedOver reports whether a line is left out without being bad.
 func (l *line) passedOver() bool {
-	return errors.Is(l.why, errEmptyRow) || errors.Is(l.why, errSameHeader)
+	return errors.Is(l.why, errEmptyRow) || errors.Is(l.why, errAnnotation) || errors.Is(l.why, errSameHeader)
 }
 
 // timing says whether a line has a timestamp, in a layout where all may lack one. It is zero in the others.

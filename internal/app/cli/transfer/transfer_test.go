@@ -84,7 +84,7 @@ func TestGoldenFiles(t *testing.T) {
 		golden, err := os.ReadFile("testdata/rows." + string(format))
 		testkit.Check(t, err)
 		job := r.job(string(format), format, []byte("t"))
-		if bad, err := r.importText(&Import{Job: job}, string(golden)); err != nil || bad != nil || !slices.Equal(r.cells(job.Table), want) {
+		if bad, err := r.importText(&Import{Job: job, Escapes: Escaped}, string(golden)); err != nil || bad != nil || !slices.Equal(r.cells(job.Table), want) {
 			t.Errorf("%s gave %q, bad lines %v, %v", format, r.cells(job.Table), bad, err)
 		}
 		if got := r.exportText(job, 1); got != string(golden) {
@@ -135,10 +135,11 @@ func TestAnyBytesComeBackWhileTabletsChange(t *testing.T) {
 		}}
 		ex := &Export{Job: from, Workers: 2}
 		testkit.Check(t, ex.To(t.Context(), out))
-		im := &Import{Job: r.job(string(format), format)}
+		im := &Import{Job: r.job(string(format), format), Escapes: Escaped}
 		if bad, err := r.importText(im, out.String()); err != nil || bad != nil || !slices.Equal(r.cells(im.Table), want) {
 			t.Errorf("%s: the copy differs; bad lines %v, %v", format, bad, err)
 		}
+		testkit.Equal(t, "the export has escapes", ex.HasEscapes.Load(), true)
 		if n := int64(len(want)); ex.Cells.Load() != n || im.Cells.Load() != n {
 			t.Errorf("%s: %d cells went out and %d came in, of %d", format, ex.Cells.Load(), im.Cells.Load(), n)
 		}
@@ -159,7 +160,7 @@ func TestBadLinesAreNamedAndTheRestImported(t *testing.T) {
 		{CSV, Cautious, "key,f:a,f:b\n1,x\n2,x,y,z\n,x,y\n4,,\n5,x,\\xz\n6,\"x\"y,z\n7,x,\n8,\"x,\n9,x,y\n", "7 f:a@7=x", "2 3 4 5 6 7 9-10"},
 		{CSV, Escaped, "key,sum:\n1,11111111\n1,22222222\n2,3\n", "1 sum:@7=22222222", "4"},
 		{CSV, Literal, "key,f:\\x41\n\\xz,\\x41\n", `\xz f:\x41@7=\x41`, ""},
-		{CSV, Cautious, cellHeader + "\n1,h,,,x\n2,f,,-1,x\n" + strings.Repeat("k", 4097) + ",f,,,\n4,f,,,", "4 f:@7=", "2 3 4"},
+		{CSV, Cautious, cellHeader + "\n1,h,,,x\n2,f,,-1,x\n" + strings.Repeat("k", 4097) + ",f,,,\n4,f,,,\n", "4 f:@7=", "2 3 4"},
 		{JSONLines, Cautious, line(`{"family":"f","value":"x"},{"family":"h","value":"x"}`) + line(``) + "\n[]\n{\n" + line(`{"family":"f"}`) +
 			line(`{"family":"f","value":[1]}`) + line(`{"family":"f","value":"x","colour":"red"}`) + line(`{"family":"f","value":"x","value":"y"}`) +
 			line(`{"family":"f","value":"`+"\xff"+`"}`) + line(`{"family":"f","value":"\ud800"}`) + line(`{"family":"f","value":"x","timestamp":1.5}`) +
@@ -240,9 +241,9 @@ func TestAJobDoesNotGoOnWithALaterTableOfTheSameName(t *testing.T) {
 
 // parseAll reads text as an import does.
 func parseAll(format Format, text []byte) (good []line, bad int) {
-	e := entries{families: schema.Families{{Name: "f"}}}
+	e := entries{families: schema.Families{{Name: "f"}}, escapes: Escaped}
 	from := newCutter(context.Background(), context.Background(), bytes.NewReader(text), format)
-	parse, err := (&Import{Job: Job{Format: format}}).parser(from, e)
+	parse, err := (&Import{Job: Job{Format: format}}).parser(from, e, nil)
 	if err != nil {
 		return nil, 1
 	}
