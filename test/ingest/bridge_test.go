@@ -157,34 +157,6 @@ func TestMQTTWithTLSPasswordsAndATokenThatMayOnlyWrite(t *testing.T) {
 	testkit.Equal(t, "the rows", strings.ReplaceAll(r.cells(), "#2027-01-08T09:00:00Z", ""), "a gps.lat=52.5\na kind=fleet\nb gps.lat=52.5\nb kind=fleet")
 }
 
-func TestMQTTSharesWithOneClientIDLoseNothing(t *testing.T) {
-	t.Parallel()
-	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-	share := func(k int) runningBridge {
-		return r.bridge("%s --client-id fleet --share %d/2", mosquitto.command(), k)
-	}
-	share(1).stop()
-	share(2).stop()
-	const messages = 40
-	publish := mosquitto.publisher()
-	for i := range messages {
-		testkit.Check(t, publish(t.Context(), reading(fmt.Sprint("truck-", i), "1799398800s", i)))
-	}
-	for _, k := range []int{1, 2} {
-		b := share(k)
-		testkit.Check(t, publish(t.Context(), message{"last", []byte("bad")}))
-		b.until("it is past the readings", func() bool { return b.metric(`tern_ingest_set_aside_total{reason="bad"}`) > 0 })
-		b.stop(fmt.Sprintf("client_id=fleet-%dof2 new_session=false", k))
-	}
-	cells := r.cells()
-	for i := range messages {
-		if rows := strings.Count(cells, fmt.Sprintf("truck-%d#", i)); rows != 1 {
-			t.Errorf("truck-%d has %d rows", i, rows)
-		}
-	}
-	testkit.Equal(t, "the rows", strings.Count(cells, " v="), messages)
-}
-
 func TestABridgeRefusesWhatCannotWork(t *testing.T) {
 	t.Parallel()
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
@@ -196,7 +168,6 @@ func TestABridgeRefusesWhatCannotWork(t *testing.T) {
 		mqtt + " --topic a/#/b --key {time}":             "whole last one",
 		mqtt + " --topic $share/g/a --key {time}":        "a --client-id of its own",
 		mqtt + " --topic a --key {@key}#{time}":          "only Kafka",
-		mosquitto.command() + " --share 3/2":             "bad --share",
 		mosquitto.command() + " --family none":           "families of readings: r",
 		mosquitto.command() + " --broker-ca x":           "mqtts://",
 		mosquitto.command() + " --dead-letters readings": "another table",

@@ -125,13 +125,6 @@ func mqttOrdeal(t *testing.T) ordeal {
 
 func TestMQTTLosesNothingThroughFaults(t *testing.T) { mqttOrdeal(t).run() }
 
-func TestMQTTBridgesThatShareLoseNothingThroughFaults(t *testing.T) {
-	o := mqttOrdeal(t)
-	o.first, o.second = o.first+" --share 1/2", o.first+" --share 2/2"
-	o.beforeLoad = func() { o.bridge("%s", o.second).stop() } // A session has only what is published after its first start.
-	o.run()
-}
-
 func TestABridgeWaitsWhileTheStorageNodesAreFull(t *testing.T) {
 	t.Parallel()
 	const small = "--capacity=20MiB"

@@ -78,31 +78,6 @@ func TestBugABridgeMakesNoColumnBesideAnImportsInAnotherCase(t *testing.T) {
 	contains(t, r.cells(), "speed=1", "speed=3")
 }
 
-// B482.
-func TestBugADraftsLetterGoesThoughAThirdMessageFollowsItsCorrection(t *testing.T) {
-	t.Parallel()
-	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-	start := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command(), name) }
-	start("standby").stop()
-	first := start("first")
-	r.send(mosquitto.publisher(), "truck", 10, "draft")
-	first.until("the drafts are written", func() bool { return first.written() == 10 })
-	mosquitto.stop()
-	mosquitto.restart()
-	r.send(mosquitto.publisher(), "truck", 10, "final")
-	first.until("the corrections are written", func() bool { return r.having("final") == 10 })
-	first.stop()
-	mosquitto.Kill() // So the standby gets the drafts alone.
-	mosquitto.restart()
-	standby := start("standby")
-	standby.until("the drafts have letters", func() bool { return r.letterCount() == 10 })
-	standby.stop()
-	r.send(mosquitto.publisher(), "truck", 10, "final")
-	r.send(mosquitto.publisher(), "truck", 10, "third")
-	start("standby").until("it has caught up", func() bool { return r.having("third") == 10 })
-	testkit.Equal(t, "the letters", r.letterCount(), 0)
-}
-
 // B483.
 func TestBugLettersFollowAnAgeLimitThatWasShorterThanTheirs(t *testing.T) {
 	t.Parallel()

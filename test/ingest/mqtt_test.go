@@ -2,8 +2,6 @@ package ingest
 
 import (
 	"regexp"
-	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/terntables/tern/internal/app/local"
@@ -57,64 +55,6 @@ func TestBugChangedTopicsLeaveNoQueueAndNoFilterBehind(t *testing.T) {
 	testkit.Equal(t, "the rows of the former filter", r.having("late")+r.having("unwanted"), 0)
 }
 
-// B223.
-func TestBugARetainedMessageUndoesNothing(t *testing.T) {
-	t.Parallel()
-	mosquitto := startMosquitto(t, "", "")
-	r, token := newWriteOnlyRig(t)
-	publish := mosquitto.publisher()
-	b := r.bridge("%s", mosquitto.commandFor("--client-id a --topic fleet/+"+token))
-	r.send(mosquitto.publisherTo("fleet/", true), "truck", 20, "draft")
-	r.send(mosquitto.publisherTo("fleet/far/", true), "van", 5, "retained")
-	r.send(publish, "truck", 20, "final")
-	b.passes(publish)
-	b.stop()
-	r.tern("delete readings truck0" + nineInKey).exits(0)
-
-	b = r.bridge("%s", mosquitto.commandFor("--client-id a --topic fleet/#"+token))
-	b.until("the new topics' messages are written", func() bool { return r.having("retained") == 5 })
-	b.passes(publish)
-	testkit.Equal(t, "the drafts after a wider filter", r.having("draft"), 0)
-	r.bridge("%s", mosquitto.commandFor("--client-id b --topic fleet/#"+token)).passes(publish)
-	b = r.bridge("%s", mosquitto.commandFor("--client-id c --topic fleet/#"))
-	b.until("a bridge that may read has settled all", func() bool { return b.written()+int(b.metric(`tern_ingest_set_aside_total{reason="bad"}`)) == 25 })
-	testkit.Equal(t, "those that differ, and are set aside", b.metric(`tern_ingest_set_aside_total{reason="bad"}`), 19)
-	testkit.Equal(t, "the corrections after a new session", r.having("final"), 19)
-}
-
-// B225.
-func TestBugAStandbyThatIsBehindUndoesNothing(t *testing.T) {
-	t.Parallel()
-	mosquitto := startMosquitto(t, "", "")
-	r, token := newWriteOnlyRig(t)
-	start := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command()+token, name) }
-	first, standby, publish := start("first"), start("standby"), mosquitto.publisher()
-	change := func(by runningBridge, prefix string) {
-		before := by.written()
-		r.send(publish, prefix, 10, "draft")
-		r.send(publish, prefix, 10, "final")
-		by.until("the bridge has written all", func() bool { return by.written() == before+20 })
-		r.tern("delete readings %s0%s", prefix, nineInKey).exits(0)
-		r.tern("put readings %s1%s r:v=mended --timestamp %s", prefix, nineInKey, nine).exits(0)
-	}
-	catchesUp := func(want string, b runningBridge, messages int) {
-		b.until("the bridge has caught up", func() bool { return b.written() == messages })
-		testkit.Equal(t, "the rows", r.cells(), want)
-	}
-
-	standby.stop()
-	change(first, "stopped")
-	want := r.cells()
-	standby = start("standby")
-	catchesUp(want, standby, 20)
-
-	first.signal(syscall.SIGSTOP)
-	change(standby, "frozen")
-	want = r.cells()
-	first.signal(syscall.SIGCONT)
-	catchesUp(want, first, 40)
-}
-
 func TestAWriterGetsTheTableOfSessionsAndNoMore(t *testing.T) {
 	t.Parallel()
 	r, token := newWriteOnlyRig(t)
@@ -138,12 +78,11 @@ func TestAWriterGetsTheTableOfSessionsAndNoMore(t *testing.T) {
 	}
 }
 
-// The notes for a session are of messages in its queue, and must go with that.
+// The message has the bytes and the packet ID of one on the trail.
 func TestASessionThatBeginsAnewPassesOverNothing(t *testing.T) {
 	t.Parallel()
 	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-	r.bridge("%s --client-id b", mosquitto.command()).stop()
-	a := r.bridge("%s --client-id a", mosquitto.command())
+	a := r.bridge("%s --client-id b", mosquitto.command())
 	r.send(mosquitto.publisher(), "truck", 1, "x")
 	a.passes(mosquitto.publisher())
 	a.stop()
@@ -196,81 +135,7 @@ func TestBugABridgeWritesToNoLaterTableOfTheSameName(t *testing.T) {
 	b.exits(1, "was dropped")
 }
 
-// The first bridge's backlog is from before the standby's session, so the standby has notes of messages that it never gets.
-func TestANewStandbyWritesAValueThatReturns(t *testing.T) {
-	t.Parallel()
-	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-	start, publish := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command(), name) }, mosquitto.publisher()
-	start("first").stop()
-	r.send(publish, "truck", 10, "on")
-	r.send(publish, "truck", 10, "off")
-	standby, first := start("standby"), start("first")
-	first.until("the backlog is written", func() bool { return first.written() == 20 })
-	first.stop()
-	r.send(publish, "truck", 10, "on")
-	standby.until("the standby has settled all", func() bool { return standby.written() == 10 })
-	testkit.Equal(t, "the rows with the last value", r.having("on"), 10)
-}
-
-// B427. The standby is the older session, so no backlog is from before it.
-func TestBugANewStandbysFirstMessagesUndoNoCorrection(t *testing.T) {
-	t.Parallel()
-	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-	way := newLink(t, mosquitto)
-	standby := r.bridge("%s", way.command("--topic fleet/+ --client-id standby"))
-	way.reset(&mqttBroker{broker{addr: testkit.Addr(t)}})
-	first := r.bridge("%s", mosquitto.commandFor("--topic fleet/+ --client-id first"))
-	r.send(mosquitto.publisher(), "truck", 10, "draft")
-	mosquitto.stop()
-	mosquitto.restart()
-	r.send(mosquitto.publisher(), "truck", 10, "final")
-	first.until("the corrections are written", func() bool { return r.having("final") == 10 })
-	first.stop()
-	mosquitto.Kill()
-	mosquitto.restart()
-	way.reset(mosquitto)
-	standby.until("the drafts are settled", func() bool { return standby.written() == 10 })
-	testkit.Equal(t, "the corrections", r.having("final"), 10)
-}
-
-// B427.
-func TestBugANewStandbyUndoesADeleteIfItsPeerHasReconnected(t *testing.T) {
-	t.Parallel()
-	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-	start := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command(), name) }
-	start("first").stop()
-	standby, first := start("standby"), start("first")
-	standby.signal(syscall.SIGSTOP)
-	r.send(mosquitto.publisher(), "truck", 1, "draft")
-	r.send(mosquitto.publisher(), "van", 5, strings.Repeat("v", 900_000)) // So the correction comes in a later round.
-	r.send(mosquitto.publisher(), "truck", 1, "x")
-	first.until("all is written", func() bool { return first.written() == 7 })
-	r.tern("delete readings truck0" + nineInKey).exits(0)
-	standby.signal(syscall.SIGCONT)
-	standby.until("all is settled", func() bool { return standby.written() >= 7 })
-	if r.having("x") > 0 {
-		testkit.KnownBug(t, 427)("the deleted reading is back")
-	}
-}
-
-// B576. The backlog is from before the standby's session, and ends with the value that is then sent anew.
-func TestBugANewStandbyKeepsAMessageThatEqualsTheEndOfABacklog(t *testing.T) {
-	t.Parallel()
-	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-	start, publish := func(name string) runningBridge { return r.bridge("%s --client-id %s", mosquitto.command(), name) }, mosquitto.publisher()
-	start("first").stop()
-	for _, value := range []string{"on", "off", "on"} {
-		r.send(publish, "truck", 1, value)
-		r.send(publish, "van", 1, value)
-	}
-	standby, first := start("standby"), start("first")
-	first.until("the backlog is written", func() bool { return first.written() == 6 })
-	first.stop()
-	for i, device := range []string{"truck", "bus", "van"} { // With the bus, the standby is past its first messages.
-		r.tern("delete readings %s0%s", device, nineInKey).exits(0)
-		r.send(publish, device, 1, "on")
-		standby.until("the message is settled", func() bool { return standby.written() == i+1 })
-	}
-	testkit.Equal(t, "the rows", r.having("on"), 2)
-	testkit.Equal(t, "the van's letters", r.letterCount(), 1)
+func (r *rig) letterCount() int {
+	_, letters := r.letters()
+	return letters
 }

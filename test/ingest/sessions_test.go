@@ -2,52 +2,11 @@ package ingest
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/terntables/tern/internal/base/testkit"
 )
-
-// B191. The broker returns without the second bridge's session, so the first gets the only copy of each message.
-// It cannot tell: its own session is there, since it has restarted meanwhile or the broker's old copy had it.
-func TestAnMQTTBridgeLeavesNoMessageToAnother(t *testing.T) {
-	t.Parallel()
-	for name, oldCopy := range map[string]bool{"no sessions": false, "an old copy": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-			bridge := func(k int) runningBridge { return r.bridge("%s --share %d/2", mosquitto.command(), k) }
-			saved := filepath.Join(mosquitto.Cmd.Dir, "mosquitto.db")
-			bridge(1).stop()
-			bridge(2).stop()
-			mosquitto.stop()
-			testkit.Check(t, os.Remove(saved))
-			mosquitto.restart()
-			bridge(1).stop()
-			if oldCopy {
-				mosquitto.stop()
-				old, err := os.ReadFile(saved)
-				testkit.Check(t, err)
-				mosquitto.restart()
-				bridge(2).stop()
-				mosquitto.stop()
-				testkit.Check(t, os.WriteFile(saved, old, 0o600))
-				mosquitto.restart()
-			}
-
-			const messages = 40
-			first, publish := bridge(1), mosquitto.publisher()
-			for i := range messages {
-				testkit.Check(t, publish(t.Context(), reading(fmt.Sprint("truck-", i), "1799398800s", i)))
-			}
-			first.passes(publish)
-			bridge(2).passes(publish)
-			testkit.Equal(t, "the rows", strings.Count(r.cells(), " v="), messages)
-		})
-	}
-}
 
 // Each of two bridges writes all that it gets, by its own mapping and filters.
 func TestMQTTBridgesNeedNotAgree(t *testing.T) {
@@ -75,4 +34,49 @@ func (b runningBridge) passes(publish publisher) {
 	b.Helper()
 	testkit.Check(b, publish(b.Context(), message{"last", []byte("bad")}))
 	b.until("it is past the readings", func() bool { return b.metric(`tern_ingest_set_aside_total{reason="bad"}`) > 0 })
+}
+
+// B413.
+func TestBugABridgeWhoseBrokerIsDownOutlastsANamesakeAtAnother(t *testing.T) {
+	t.Parallel()
+	north, south, r := startMosquitto(t, "", ""), startMosquitto(t, "", ""), newSmallRig(t)
+	b := r.bridge("%s", north.command())
+	north.stop()
+	r.bridge("%s", south.command())
+	north.restart()
+	r.send(north.publisher(), "truck", 10, "x")
+	b.until("the first goes on", func() bool { return r.having("x") == 10 })
+}
+
+// B414.
+func TestBugOfTwoTablesBridgesWithOneSessionOneExits(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	r.tern("table create archive r").exits(0)
+	const command = "ingest mqtt %s --client-id tern --topic fleet/+ --key {device}#{time} --broker tcp://%s --timeout 2m"
+	ended, other := r.bridge(command, "readings", mosquitto.addr), r.bridge(command, "archive", mosquitto.addr)
+	eventually(t, "one gives way", func() bool { return !ended.Running() || !other.Running() })
+	if ended.Running() {
+		ended = other
+	}
+	ended.exits(1, "a --client-id of its own")
+}
+
+// B416.
+func TestBugWhollyOtherTopicsLeaveNoQueueBehind(t *testing.T) {
+	t.Parallel()
+	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
+	r.bridge("%s", mosquitto.command()).stop()
+	var refused []*process
+	for _, command := range []string{
+		mosquitto.commandFor("--topic vans/{device}"),
+		strings.Replace(mosquitto.commandFor("--topic fleet/#"), "{time}", "{time:s}", 1),
+		newLink(t, mosquitto).command("--topic buses/+"),
+		mosquitto.command() + " --topic fleet/+", // B506: only the name differs, as in a cluster that is founded from a copy.
+	} {
+		refused = append(refused, r.tern("%s --timeout 2m", command))
+	}
+	for _, p := range refused {
+		p.exits(1, "for fleet/+ at "+mosquitto.addr+", add --client-id")
+	}
 }

@@ -16,7 +16,7 @@ import (
 
 // This file publishes readings to mosquitto through the faults. Every reading is published as a draft, and then with its final value.
 
-// bridgedTables says how many bridges write the readings to each table. A standby could hide a loss, so one has none.
+// bridgedTables says how many bridges each table has. Several have one session, and stand by for each other.
 // Each is killed about twice a minute.
 var bridgedTables = map[string]int{"bridged": 2, "bridged-alone": 1}
 
@@ -30,11 +30,11 @@ func startBridges() (finish func()) {
 	bridging, stopBridges := context.WithCancel(context.Background())
 	publishing, stopPublisher := context.WithCancel(context.Background())
 	var supervisors, publisher sync.WaitGroup
-	for table, shares := range bridgedTables {
+	for table, several := range bridgedTables {
 		must(85, "table", "create", table, "r", "--cut", "truck-2", "--cut", "truck-4", "--cut", "truck-6")
-		for share := 1; share <= shares; share++ {
-			path := filepath.Join(*outDir, fmt.Sprint("bridge-", share, "-", table, ".log"))
-			supervisors.Go(func() { superviseBridge(bridging, table, share, path) })
+		for number := 1; number <= several; number++ {
+			path := filepath.Join(*outDir, fmt.Sprint("bridge-", number, "-", table, ".log"))
+			supervisors.Go(func() { superviseBridge(bridging, table, number, path) })
 			if !within(time.Minute, func() bool {
 				said, _ := os.ReadFile(path)
 				return strings.Contains(string(said), "writing what arrives")
@@ -64,7 +64,7 @@ func startBridges() (finish func()) {
 	}
 }
 
-func superviseBridge(running context.Context, table string, share int, path string) {
+func superviseBridge(running context.Context, table string, number int, path string) {
 	out, err := os.Create(path)
 	if err != nil {
 		giveUp("%v", err)
@@ -73,10 +73,10 @@ func superviseBridge(running context.Context, table string, share int, path stri
 	for rest(running, time.Second) {
 		life, cancel := context.WithTimeout(running, 5*time.Second+rand.N(50*time.Second))
 		cmd := exec.CommandContext(life, filepath.Join(*work, "tern"), "ingest", "mqtt", table, "--broker", "tcp://127.0.0.1:1883",
-			"--topic", "fleet/{device}", "--key", "{device}#{id:text}", "--time", "time", "--time-unit", "ms", "--share", fmt.Sprint(share, "/2"))
+			"--topic", "fleet/{device}", "--key", "{device}#{id:text}", "--time", "time", "--time-unit", "ms", fmt.Sprint("--standby=", bridgedTables[table] > 1))
 		cmd.Env = append(operatorsEnvironment(), "TERN_MASTERS="+joined(nodes[1:5], (*node).addr))
 		cmd.Stdout, cmd.Stderr = out, out
-		record("bridge ended", []any{table, share, text(cmd.Run())}) // One that starts in an outage may give up.
+		record("bridge ended", []any{table, number, text(cmd.Run())}) // One that starts in an outage may give up.
 		count("starts of bridges")
 		cancel()
 	}

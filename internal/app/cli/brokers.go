@@ -134,6 +134,7 @@ func (a *app) mqttCommand() *cobra.Command {
 A message is acknowledged only once its row is durable. The bridge has a persistent session, so
 nothing is lost if devices publish at QoS 1 and the broker keeps a queue without limit on disk.
 For mosquitto, set 'persistence true' and 'max_queued_messages 0'.
+Retained messages are not read. Two sessions may not write the same topics to the same rows.
 In a topic filter, {name} stands for + and makes that level a field. @topic is the whole topic.`,
 		Example: `  tern ingest mqtt readings --broker tcp://localhost:1883 --topic 'fleet/{device}' --key '{device}#{time}'
   tern ingest mqtt readings --broker mqtts://mq1 --topic 'fleet/#' --key '{@topic}#{time}' \
@@ -142,8 +143,7 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 	broker := cmd.Flags().String("broker", "", "the broker's `URL`: tcp://HOST:PORT, or mqtts://HOST:PORT for TLS")
 	topics := cmd.Flags().StringArray("topic", nil, "the topic `FILTER` to subscribe to; there may be several")
 	clientID := cmd.Flags().String("client-id", "", "the `NAME` of the session (default: one for this cluster, table and topics)")
-	share := cmd.Flags().String("share", "", "take up the session of share `K/N`")
-	_ = cmd.Flags().MarkDeprecated("share", "it only names the session, and the bridge writes every message. To divide the work, give each bridge its own --topic")
+	standby := cmd.Flags().Bool("standby", false, "wait while a bridge with the same flags has the session, and take over when it stops")
 	f, login := addBridge(cmd), addBrokerLogin(cmd)
 	return a.bridgeCommand(cmd, f, func(table string) (bridge.Options, subscribe, error) {
 		o, err := f.parse(table, *topics)
@@ -155,45 +155,23 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 		case slices.Contains(o.Mapping.Required(), "@time") || slices.Contains(o.Mapping.Required(), "@key"):
 			err = errors.New("only Kafka's messages have @key and @time: name fields of the JSON, or levels of the topic")
 		}
-		ending, shares, shareErr := shareEnding(*share)
 		return o, func(ctx context.Context, b *bridge.Bridge, name string) (subscription, error) {
 			for _, topic := range o.Topics {
 				m.Filters = append(m.Filters, topic.Filter)
 			}
-			var err error
-			switch m.Log = o.Log; {
-			case name == "": // A dry run has no session.
-			case *clientID != "":
-				m.Session, err = b.OpenSession(ctx, m.Addr, *clientID+ending, func(string) bool { return false })
-			default:
-				nameOf := func(share string) string { return name + "-" + digest(append([]string{share}, m.Filters...)...) }
-				m.Session, err = b.OpenSession(ctx, m.Addr, nameOf(*share), func(other string) bool {
-					for k := range shares {
-						if other == nameOf(fmt.Sprintf("%d/%d", k+1, shares)) {
-							return false
-						}
-					}
-					return true
-				})
+			if m.Log = o.Log; name == "" { // A dry run has no session.
+				return mqtt.Open(ctx, m)
 			}
+			// Brokers hold unwritten messages under the default names, so those must not change.
+			name += "-" + digest(append([]string{""}, m.Filters...)...)
+			var err error
+			m.Session, err = b.OpenSession(ctx, bridge.SessionOptions{Name: cmp.Or(*clientID, name), IsDefault: *clientID == "", Broker: m.Addr, Standby: *standby})
 			if err != nil {
 				return nil, err
 			}
 			return mqtt.Open(ctx, m)
-		}, errors.Join(err, shareErr, brokerErr)
+		}, errors.Join(err, brokerErr)
 	})
-}
-
-// shareEnding is what --share adds to a --client-id. Brokers hold unwritten messages under such names, so they must not change.
-func shareEnding(text string) (_ string, shares uint16, _ error) {
-	if text == "" || text == "1/1" {
-		return "", 0, nil
-	}
-	var share uint16
-	if _, err := fmt.Sscanf(text, "%d/%d", &share, &shares); err != nil || share < 1 || share > shares || text != fmt.Sprintf("%d/%d", share, shares) {
-		return "", 0, fmt.Errorf("bad --share '%s': give the K/N that the bridge had, or name its session with --client-id", text)
-	}
-	return fmt.Sprintf("-%dof%d", share, shares), shares, nil
 }
 
 // parseBroker repeats nothing of a bad URL, which may have a password in it.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -108,36 +107,10 @@ func TestFiltersOverlapIfSomeTopicMatchesBoth(t *testing.T) {
 	for pair, want := range map[[2]string]bool{
 		{"a/+", "a/b"}: true, {"a/+", "+/b"}: true, {"a/#", "a"}: true, {"#", "a/b/c"}: true, {"a/+", "a/"}: true, {"a/+/#", "a/b"}: true,
 		{"a/+", "a"}: false, {"a/+", "a/b/c"}: false, {"a/#", "b/#"}: false, {"a/+/#", "a"}: false,
+		{"#", "$SYS/a"}: false, {"+/a", "$SYS/a"}: false, {"$SYS/#", "$SYS/a"}: true,
 	} {
 		testkit.Equal(t, fmt.Sprint(pair), overlap(pair[0], pair[1]), want)
 		testkit.Equal(t, fmt.Sprint(pair, " reversed"), overlap(pair[1], pair[0]), want)
-	}
-}
-
-// Three sessions get the messages for one reading, each at its own pace. In half the trials brokers deliver some again.
-func TestPeersEndOnTheLastMessageAndRepeatOnlyWhatIsDeliveredAgain(t *testing.T) {
-	dice, names := rand.New(rand.NewPCG(1, 1)), []string{"a", "b", "c"}
-	for trial := range 20_000 {
-		stream := make([]byte, 1+dice.IntN(6))
-		for i := range stream {
-			stream[i] = byte('x' + dice.IntN(3))
-		}
-		a, next, written := &account{ahead: map[string][][]byte{}}, map[string]int{}, []byte(nil)
-		for repeats := trial % 2 * 3; next["a"]+next["b"]+next["c"] < 3*len(stream); {
-			name := names[dice.IntN(len(names))]
-			others := map[string]filters{"a": {"#"}, "b": {"#"}, "c": {"#"}}
-			delete(others, name)
-			if at := next[name]; repeats > 0 && dice.IntN(5) == 0 {
-				next[name], repeats = dice.IntN(at+1), repeats-1
-			} else if at < len(stream) {
-				if next[name]++; !a.pass(peers{own: name, others: others}, "t", stream[at:at+1]) {
-					written = append(written, stream[at])
-				}
-			}
-		}
-		if written[len(written)-1] != stream[len(stream)-1] || trial%2 == 0 && !slices.Equal(written, stream) {
-			t.Fatalf("trial %d: of %s, they wrote %s", trial, stream, written)
-		}
 	}
 }
 

@@ -52,9 +52,7 @@ type rows struct {
 	// Each has a slot for each message.
 	rows []mapping.Row // With no key, if the message cannot be mapped.
 	why  []error       // The message is bad.
-	done []bool        // Another bridge has written its row or, if it has none, its dead letter.
-	// kept says why the message is also kept as a letter, though it counts as written.
-	kept []error
+	done []bool        // The message may be an old one, so the MQTT session settles it and the round does not.
 
 	byLane  [lanes][]int32
 	newest  tern.Timestamp
@@ -170,7 +168,6 @@ func (b *Bridge) decode(a arrival) *flight {
 		r.rows, r.why = append(r.rows, row), append(r.why, err)
 	}
 	r.done = append(r.done[:0], make([]bool, len(r.rows))...)
-	r.kept = append(r.kept[:0], make([]error, len(r.rows))...)
 	if len(r.rows) < len(a.Messages) {
 		a.Batch = Batch{Messages: a.Messages[:len(r.rows)], Ack: func() {}}
 	}

@@ -19,7 +19,7 @@ type Topic struct {
 func ParseTopic(text string) (Topic, error) {
 	if strings.HasPrefix(text, "$share/") || strings.HasPrefix(text, "$queue/") {
 		return Topic{}, fmt.Errorf("bad --topic '%s': a broker that restarts may forget a shared subscription, and drop messages. "+
-			"Leave that part out, and give each bridge a --topic or a --client-id of its own", text)
+			"Leave that part out. To divide the work, give each bridge a --topic and a --client-id of its own", text)
 	}
 	levels := strings.Split(text, "/")
 	names := make([][]byte, len(levels))
@@ -58,12 +58,15 @@ func (t Topic) appendLevels(fields []mapping.Field, topic string) (_ []mapping.F
 // filters are some of MQTT's, as they are subscribed to.
 type filters []string
 
-// match reports whether some topic matches both other and one of the filters. So other may be a topic, or a filter.
+// match reports whether some topic matches both another filter and one of these.
 func (fs filters) match(other string) bool {
 	return slices.ContainsFunc(fs, func(filter string) bool { return overlap(filter, other) })
 }
 
 func overlap(a, b string) bool {
+	if strings.HasPrefix(a, "$") != strings.HasPrefix(b, "$") { // No wildcard stands for a first level that begins with $.
+		return false
+	}
 	for {
 		levelA, restA, moreA := strings.Cut(a, "/")
 		levelB, restB, moreB := strings.Cut(b, "/")

@@ -37,17 +37,3 @@ func TestAnAnswerToAnEarlierPingProvesNothing(t *testing.T) {
 		testkit.Equal(t, "whether a silent one does", c.Answers(t.Context()), false)
 	})
 }
-
-// B584. The broker may have lost any subscription but that of a resent message, and then sends its retained messages for the second time.
-func TestOnlyAResentMessagesSubscriptionHasLeftovers(t *testing.T) {
-	var rest leftovers
-	vans, fleet := []string{"vans/+"}, []string{"buses/+", "fleet/+"}
-	for i, step := range []struct {
-		filters      []string
-		resent, want bool
-	}{{fleet, false, false}, {nil, true, false}, {fleet, true, true}, {fleet, false, true}, {vans, false, false}, {nil, false, false}} {
-		if got := rest.include(step.filters, step.resent); got != step.want {
-			t.Errorf("message %d: got %v", i, got)
-		}
-	}
-}

@@ -52,7 +52,7 @@ type Source struct {
 	done    chan struct{}
 	err     error // Why done is closed.
 
-	subscribed    chan struct{} // Closed at the first success.
+	noteStarted   func() // Lets Open return.
 	wasSubscribed bool
 	up            atomic.Bool
 	running       sync.WaitGroup
@@ -68,19 +68,21 @@ type lasting struct{ error }
 // cutShort ends a connection that had resumed the session, and lasted only briefly.
 type cutShort struct{ error }
 
-// Open returns once the broker has taken the session.
+// Open returns once the broker has taken the session, or the bridge is seen to be a standby of one that has it.
 func Open(ctx context.Context, o Options) (*Source, error) {
 	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	started := make(chan struct{})
 	s := &Source{
-		Options: o, batches: make(chan bridge.Batch), stop: stop, done: make(chan struct{}), subscribed: make(chan struct{}),
-		errorLog: rate.Sometimes{Interval: 10 * time.Second},
+		Options: o, batches: make(chan bridge.Batch), stop: stop, done: make(chan struct{}),
+		noteStarted: sync.OnceFunc(func() { close(started) }),
+		errorLog:    rate.Sometimes{Interval: 10 * time.Second},
 	}
 	s.running.Go(func() { s.stayConnected(life) })
 	if s.Session != nil {
 		s.running.Go(func() { stop(s.Keep(life)) })
 	}
 	select {
-	case <-s.subscribed:
+	case <-started:
 		return s, nil
 	case <-s.done:
 	case <-ctx.Done():
@@ -147,5 +149,5 @@ func (s *Source) Close() {
 
 // Report gives the source's metrics to a scrape.
 func (s *Source) Report(report metrics.Report) {
-	report("tern_ingest_broker_up", "Whether the bridge is connected, and has subscribed.", metrics.Flag(s.up.Load()))
+	report("tern_ingest_broker_up", "Whether the bridge has subscribed, or stands by for one that has.", metrics.Flag(s.up.Load()))
 }

@@ -1,0 +1,101 @@
+package bridge
+
+// MQTT's messages have no identity, so nothing can put the copies that two sessions get in one order. A session that is
+// behind would write old values over the other's. So a topic has one session for the cells that are made of it.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/terntables/tern/internal/base/backoff"
+)
+
+var (
+	// templateField matches a field of a key's template. Its group is the format of a time that is cut short.
+	templateField = regexp.MustCompile(`\{[^{}]*?(:(?:ms|s|minute|hour|day))?\}`)
+	layoutParts   = regexp.MustCompile(`(?s)^key (.*), time .*` + beforeFamily + `(.*)$`)
+)
+
+// shapeOf returns what is left of a layout without the names of its fields. One value can have many names, as a level of the topic or in the JSON.
+func shapeOf(layout string) string {
+	return templateField.ReplaceAllString(layoutParts.ReplaceAllString(layout, "$1"+beforeFamily+"$2"), "{$1}")
+}
+
+// overlaps reports whether two sessions may get one message, and make the same cells of it.
+// Their brokers play no part, since one may have many addresses.
+func (s subscription) overlaps(other subscription) bool {
+	return slices.ContainsFunc(other.Filters, s.Filters.match) && shapeOf(s.Mapping) == shapeOf(other.Mapping)
+}
+
+// howToResume is advice for whoever has not given a session's name.
+func (s subscription) howToResume(name string) string {
+	return fmt.Sprintf("To go on with that for %s at %s, add --client-id %s\n", strings.Join(s.Filters, " and "), s.Broker, name)
+}
+
+// checkAlone fails if a session of another name overlaps this one, at any broker.
+func (s *Session) checkAlone(r *record) error {
+	for _, name := range slices.Sorted(maps.Keys(r.sessions)) {
+		if e := r.sessions[name]; name != s.Name && e.overlaps(s.own) {
+			return s.refusal(r, name, e.subscription, "session:"+name)
+		}
+	}
+	for column, signed := range r.signs { // An entry has the filters at only one of its name's brokers.
+		if _, exists := r.sessions[signed.Name]; exists && signed.Name != s.Name && signed.overlaps(s.own) {
+			return s.refusal(r, signed.Name, signed.subscription, "recent:"+column)
+		}
+	}
+	return nil
+}
+
+// refusal names a rival session, and the column of the record that has it.
+func (s *Session) refusal(r *record, rival string, its subscription, column string) error {
+	advice := its.howToResume(rival) + "That is also the name for a further broker, and for a second bridge with --standby.\n"
+	if _, both := r.sessions[s.Name]; both {
+		ran := func(name string) string {
+			if at := r.lastSigned(name); at != 0 {
+				return at.Time().UTC().Format(time.RFC3339)
+			}
+			return "over 7 days ago"
+		}
+		advice = fmt.Sprintf("If one is the other's standby, keep the one whose bridge ran last, since the other's queue is older: %s (%s) or %s (%s).\n",
+			s.Name, ran(s.Name), rival, ran(rival))
+	}
+	return fmt.Errorf("session %s already writes some of these topics to the same rows, and two sessions would undo each other's corrections.\n%s"+
+		"To retire %[1]s, once nothing that it has queued is needed: tern delete %[3]s sessions %[4]s", rival, advice, s.table, column)
+}
+
+// findAbandoned looks, at the first start under a default name, for the sessions that the bridge may have had under other flags.
+// Those are the ones for which no bridge signs the record while it is watched.
+func (s *Session) findAbandoned(ctx context.Context, before *record) error {
+	const looks = 100
+	others := slices.Sorted(maps.Keys(before.sessions))
+	var silent []string
+	if s.IsDefault {
+		silent = slices.Clone(others)
+	}
+	for i := 0; i < looks && len(silent) > 0; i++ {
+		_ = backoff.Sleep(ctx, 2*signEvery/looks) // The read fails too.
+		now, err := s.read(ctx)
+		if err != nil {
+			return err
+		}
+		silent = slices.DeleteFunc(silent, func(name string) bool { return now.lastSigned(name) != before.lastSigned(name) })
+	}
+	var choices strings.Builder
+	for _, name := range silent {
+		choices.WriteString(before.sessions[name].howToResume(name))
+	}
+	if len(silent) > 0 {
+		s.whyNotBegin = fmt.Errorf("this would begin a new session, and leave behind what is queued in one that has no bridge.\n"+
+			"%sFor a further bridge, add --client-id %s", &choices, s.Name)
+	} else if len(others) > 0 {
+		s.bridge.Log.Warn("this session is new to the table. The broker goes on queueing for the others, so give each a bridge or retire it",
+			"client_id", s.Name, "others", others)
+	}
+	return nil
+}
