@@ -220,8 +220,8 @@ func TestReadsThatWaitForTheBucketLeaveRoomForOthers(t *testing.T) {
 			}
 			if errors.Is(err, io.EOF) {
 				return nil
-			} else if code := grpcstatus.Code(err); code != codes.Aborted && code != codes.DeadlineExceeded && ctx.Err() == nil {
-				t.Errorf("a read at the gateway was told: %v", err)
+			} else if s := grpcstatus.Convert(err); len(s.Details()) == 0 && s.Code() != codes.DeadlineExceeded && ctx.Err() == nil {
+				t.Errorf("a read at the gateway was told: %v", err) // Only a refusal for a passing cause has details.
 			}
 			return err
 		})

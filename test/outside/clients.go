@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern"
 	"golang.org/x/oauth2"
 	"google.golang.org/api/option"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
@@ -95,15 +96,25 @@ func stopRetries(ctx context.Context, method string, req, reply any, cc *grpc.Cl
 
 // fromGoogle translates the error of one attempt, by the table in docs/using/bigtable.md.
 func fromGoogle(err error) error {
-	switch status.Code(err) {
+	s := status.Convert(err)
+	if s.Code() == codes.Aborted || saysNotApplied(s) {
+		return fmt.Errorf("%w: %w", tern.ErrRefused, err)
+	}
+	switch s.Code() {
 	case codes.OK:
 		return nil
-	case codes.Aborted:
-		return fmt.Errorf("%w: %w", tern.ErrRefused, err)
 	case codes.InvalidArgument, codes.NotFound, codes.FailedPrecondition, codes.Unimplemented, codes.Unauthenticated, codes.PermissionDenied:
 		return fmt.Errorf("%w: %w: %w", tern.ErrRefused, tern.ErrInvalid, err)
 	}
 	return fmt.Errorf("%w: %w", tern.ErrUnknown, err)
+}
+
+// saysNotApplied reports whether a status has the detail that marks a refusal.
+func saysNotApplied(s *status.Status) bool {
+	return slices.ContainsFunc(s.Details(), func(detail any) bool {
+		info, ok := detail.(*errdetails.ErrorInfo)
+		return ok && info.Domain == "tern" && info.Reason == "NOT_APPLIED"
+	})
 }
 
 // A fate is what the sender of a write was told.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -169,6 +170,10 @@ func TestTornRowsAreCaught(t *testing.T) {
 }
 
 func TestErrorsAreReadAsTheDocumentsSay(t *testing.T) {
+	notApplied, err := status.New(codes.Unavailable, "").WithDetails(&errdetails.ErrorInfo{Domain: "tern", Reason: "NOT_APPLIED"})
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, c := range []struct {
 		err   error
 		fate  fate
@@ -176,6 +181,7 @@ func TestErrorsAreReadAsTheDocumentsSay(t *testing.T) {
 	}{
 		{fromGoogle(nil), acked, 0},
 		{fromGoogle(status.Error(codes.Aborted, "")), refused, 0},
+		{fromGoogle(notApplied.Err()), refused, 0},
 		{fromGoogle(status.Error(codes.Unavailable, "")), unknown, 0},
 		{fromGoogle(status.Error(codes.NotFound, "")), refused, 1},
 		{errors.New("neither"), unknown, 1},

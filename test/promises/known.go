@@ -19,7 +19,6 @@ import (
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/terntables/tern"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
 )
 
 // knownFaults are the faults and requests behind known bugs, each under its bug's number. They are the second part of a run.
@@ -175,7 +174,7 @@ func leaveGateway(b *blow, fenced bool) {
 				o.Via = "DropRowRange at a paused gateway"
 				_, err := adminpb.NewBigtableTableAdminClient(conn).DropRowRange(ctx, &adminpb.DropRowRangeRequest{
 					Name: latestPath, Target: &adminpb.DropRowRangeRequest_RowKeyPrefix{RowKeyPrefix: []byte(o.Row)}})
-				return fromCode(status.Code(err), text(err))
+				return fromStatus(err)
 			})
 		})
 	}

@@ -12,7 +12,6 @@ import (
 
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/terntables/tern"
-	"google.golang.org/grpc/status"
 )
 
 // This file has the writes of which the latest must win. The model of rows lets a write of unknown outcome land at any later time,
@@ -123,7 +122,7 @@ func mutateRow(gateway pb.BigtableClient, o *op) error {
 	ctx, cancel := limited(time.Second)
 	defer cancel()
 	_, err := gateway.MutateRow(ctx, &pb.MutateRowRequest{TableName: latestPath, RowKey: []byte(o.Row), Mutations: o.entry().Mutations})
-	return fromCode(status.Code(err), text(err))
+	return fromStatus(err)
 }
 
 // overwriteRows uses the native client and HTTP. Bigtable's callers are in the faults that cannot hold a request before it reaches a gateway.

@@ -15,7 +15,6 @@ import (
 
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/terntables/tern"
-	"google.golang.org/grpc/status"
 )
 
 // This file judges counts, latest rows and series as it would scans. "meters" is like "tall", but each device has a reading in every tick,
@@ -80,7 +79,7 @@ func sendMeters(ctx context.Context, via string, stamp time.Duration) []error {
 			put := &pb.Mutation_SetCell{FamilyName: "r", ColumnQualifier: []byte("v"), TimestampMicros: int64(ts), Value: value}
 			_, err := gateway.MutateRow(ctx, &pb.MutateRowRequest{TableName: metersPath, RowKey: meters()[i].key(stamp),
 				Mutations: []*pb.Mutation{{Mutation: &pb.Mutation_SetCell_{SetCell: put}}}})
-			errs[i] = fromCode(status.Code(err), text(err))
+			errs[i] = fromStatus(err)
 		})
 		count("bursts of MutateRow at one gateway", 23)
 		return errs

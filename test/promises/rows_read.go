@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
-	"google.golang.org/grpc/status"
 
 	"github.com/terntables/tern"
 )
@@ -229,5 +228,5 @@ func readRows(ctx context.Context, keys [][]byte) (found []foundRow, _ error) {
 	if err == io.EOF {
 		return found, nil
 	}
-	return found, fromCode(status.Code(err), err.Error())
+	return found, fromStatus(err)
 }

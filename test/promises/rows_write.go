@@ -12,7 +12,6 @@ import (
 	"time"
 
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/terntables/tern"
@@ -189,7 +188,7 @@ func mutateEachRow(ctx context.Context, ops []*op, errs []error) {
 	gateway := pick(gateways...)
 	together(len(ops), func(i int) {
 		_, err := gateway.MutateRow(ctx, &pb.MutateRowRequest{TableName: rowsPath, RowKey: []byte(ops[i].Row), Mutations: ops[i].entry().Mutations})
-		errs[i] = fromCode(status.Code(err), text(err))
+		errs[i] = fromStatus(err)
 	})
 }
 
@@ -207,12 +206,12 @@ func mutateRows(ctx context.Context, ops []*op, errs []error) {
 			if answered[entry.Index] {
 				broken(23, "MutateRows answered an entry twice")
 			}
-			answered[entry.Index], errs[entry.Index] = true, fromCode(codes.Code(entry.Status.GetCode()), entry.Status.GetMessage())
+			answered[entry.Index], errs[entry.Index] = true, fromStatus(status.ErrorProto(entry.Status))
 		}
 	}
 	for i := range ops {
 		if !answered[int64(i)] {
-			if errs[i] = fromCode(status.Code(err), err.Error()); err == io.EOF {
+			if errs[i] = fromStatus(err); err == io.EOF {
 				broken(23, "MutateRows ended without answering an entry")
 			}
 		}

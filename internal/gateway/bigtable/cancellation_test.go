@@ -23,7 +23,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/fieldmaskpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -236,7 +235,7 @@ func TestABusyRowServesNearAndDistantCallersWhileOthersAreCutOff(t *testing.T) {
 	}
 	mustWrite := func(u *user, plain bool) {
 		err := write(t.Context(), u, plain)
-		if status.Code(err) == codes.Aborted && strings.Contains(err.Error(), "stood still") { // On a starved machine.
+		if notApplied(err) && strings.Contains(err.Error(), "stood still") { // On a starved machine.
 			return
 		} else if err != nil {
 			t.Error(err)

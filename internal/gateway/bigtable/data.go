@@ -172,9 +172,6 @@ func (s *dataServer) mutateRows(stream grpc.ServerStream) error {
 		return err
 	}
 	written := s.writeOnce(stream.Context(), table, req.Batch)
-	if onlyRefused(written) {
-		admission.OnlyRefused(stream.Context())
-	}
 	if err := s.checkTable(stream.Context(), table, written); err != nil {
 		return err
 	}
@@ -218,7 +215,7 @@ func (s *dataServer) CheckAndMutateRow(
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel, err := admission.WriteContext(ctx)
+	ctx, cancel, err := admission.WriteContext(ctx, false)
 	if err != nil {
 		return nil, err
 	}
@@ -238,7 +235,7 @@ func (s *dataServer) ReadModifyWriteRow(
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel, err := admission.WriteContext(ctx)
+	ctx, cancel, err := admission.WriteContext(ctx, false)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/api/option"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -56,6 +58,14 @@ func wantCode(t *testing.T, what string, err error, want codes.Code) {
 	if status.Code(err) != want {
 		t.Errorf("%s: got %v, want %v", what, err, want)
 	}
+}
+
+// notApplied reports whether an error has the detail that marks a refusal.
+func notApplied(err error) bool {
+	return slices.ContainsFunc(status.Convert(err).Details(), func(detail any) bool {
+		info, ok := detail.(*errdetails.ErrorInfo)
+		return ok && info.Domain == "tern" && info.Reason == "NOT_APPLIED"
+	})
 }
 
 func dial(t testing.TB, addr string, options ...grpc.DialOption) *user {

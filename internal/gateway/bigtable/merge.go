@@ -93,7 +93,10 @@ func (w *mergedWrite) Write(ctx context.Context) []error {
 	}
 	cells, entries := w.batch.Cells()
 	failures := w.table.WriteWith(client.WithInstance(ctx, w.path.Instance), cells, entries, client.WriteOptions{Forwarded: true, Separate: true})
-	return w.slow.judge(ctx, failures, func([]error) map[owner]bool { return map[owner]bool{{w.path.ID, w.server}: true} })
+	if failures != nil && admission.MadeWay(ctx) {
+		w.slow.add(map[owner]bool{{w.path.ID, w.server}: true})
+	}
+	return failures
 }
 
 func (w *mergedWrite) Answer(method string, outcome error) ([]byte, error) {

@@ -129,7 +129,9 @@ func TestMergedWritesWhoseAnswerIsLostAreUnknownAndNotSentAgain(t *testing.T) {
 	withMerging(t, func(t *testing.T, cluster *wiretest.Cluster, put func(context.Context, int) error) {
 		cluster.Applied = func(string) error { time.Sleep(50 * time.Millisecond); return wiretest.ErrSever }
 		together(100, func(i int) {
-			wantCode(t, fmt.Sprint("write ", i), put(t.Context(), i), codes.Unavailable)
+			if err := put(t.Context(), i); status.Code(err) != codes.Unavailable || notApplied(err) {
+				t.Errorf("write %d: got %v, want an unknown outcome", i, err)
+			}
 			if values := cluster.Values(fmt.Sprint("row-", i)); len(values) != 1 {
 				t.Errorf("write %d has left %q", i, values)
 			}

@@ -39,7 +39,7 @@ func readRowsOf(ctx context.Context, gateway pb.BigtableClient, rows int) error 
 	return err
 }
 
-// B99: overload pushes back on writers, and not on reads. Nor may a write be ABORTED for a short wait, since Python's client does not repeat it.
+// B99: overload pushes back on writers, and not on reads. Nor may a write end with a code that stock clients do not repeat.
 func TestWritesThatWaitForRoomKeepNoReadOut(t *testing.T) {
 	for name, load := range map[string]struct {
 		writers, bytes, rowsRead int
@@ -71,7 +71,7 @@ func TestWritesThatWaitForRoomKeepNoReadOut(t *testing.T) {
 				for i := range load.writers {
 					writing.Go(func() {
 						for ctx.Err() == nil {
-							if _, err := writers[i%len(writers)].MutateRow(ctx, put); status.Code(err) == codes.Aborted {
+							if _, err := writers[i%len(writers)].MutateRow(ctx, put); err != nil && ctx.Err() == nil && status.Code(err) != codes.Unavailable {
 								once.Do(func() { t.Errorf("a write ended with %v", err) })
 							}
 							time.Sleep(100 * time.Millisecond)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -216,28 +218,51 @@ func TestHealthAndReflection(t *testing.T) {
 	}
 }
 
-func TestWritesThatWereNeverSentAreAbortedBeforeTheDeadline(t *testing.T) {
+// B650. Stock clients retry UNAVAILABLE, and some no other code. Programs retry the other changes themselves, by ABORTED.
+func TestCallsThatWereNeverSentAreRefusedUnderACodeThatIsRetried(t *testing.T) {
 	u := serveNothing(t)
-	for call, text := range map[string]string{
-		"MutateRow":          `table_name:T row_key:"r" mutations{delete_from_row{}}`,
-		"MutateRows":         `table_name:T entries{row_key:"r" mutations{delete_from_row{}}}`,
-		"CheckAndMutateRow":  `table_name:T row_key:"r" true_mutations{delete_from_row{}}`,
-		"ReadModifyWriteRow": `table_name:T row_key:"r" rules{increment_amount:1}`,
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, c := range []struct {
+		call, text string
+		want       codes.Code
+	}{
+		{"MutateRow", `table_name:T row_key:"r" mutations{delete_from_row{}}`, codes.Unavailable},
+		{"MutateRow", `table_name:T row_key:"r" mutations{set_cell{family_name:"f"}}`, codes.Unavailable},
+		{"MutateRow", "table_name:T " + addOne("r", "sum"), codes.Unavailable},
+		{"MutateRows", `table_name:T entries{row_key:"r" mutations{delete_from_row{}}}`, codes.Unavailable},
+		{"MutateRows", `table_name:T entries{row_key:"r" mutations{set_cell{family_name:"f"}}}`, codes.Unavailable},
+		{"CheckAndMutateRow", `table_name:T row_key:"r" true_mutations{delete_from_row{}}`, codes.Aborted},
+		{"ReadModifyWriteRow", `table_name:T row_key:"r" rules{increment_amount:1}`, codes.Aborted},
 	} {
-		t.Run(call, func(t *testing.T) {
-			t.Parallel()
+		method, req := request(t, c.call, c.text)
+		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
 			defer cancel()
-			method, req := request(t, call, text)
 			var reply pb.MutateRowsResponse
 			got := status.Convert(u.conn.Invoke(ctx, method, req, &reply))
 			if len(reply.Entries) == 1 {
 				got = status.FromProto(reply.Entries[0].Status)
 			}
-			if got.Code() != codes.Aborted || len(got.Details()) != 1 {
-				t.Errorf("got %v with %v, want ABORTED with RetryInfo", got, got.Details())
+			if got.Code() != c.want || len(got.Details()) != 2 || !notApplied(got.Err()) {
+				t.Errorf("%s of %s: got %v with %v, want %v with RetryInfo and NOT_APPLIED", c.call, c.text, got, got.Details(), c.want)
 			}
 		})
+	}
+}
+
+func TestOnlyChangesThatNoStockClientRepeatsAreAborted(t *testing.T) {
+	retried := regexp.MustCompile(`^(ReadRows|Sample|Mutate|Ping|Get|List|.*Consistency)`)
+	for _, call := range slices.Concat(dataCalls, adminCalls) {
+		for _, kind := range []errs.Kind{errs.Unreachable, errs.NotServing, errs.Busy} {
+			want, err := codes.Aborted, translate.StatusOfCall(call, errs.New(kind, "not now")).Err()
+			if retried.MatchString(call) {
+				want = codes.Unavailable
+			}
+			wantCode(t, call, err, want)
+			testkit.Equal(t, call+" says that it was not applied", notApplied(err), true)
+		}
+		wantCode(t, call+" with an unknown outcome", translate.StatusOfCall(call, errs.New(errs.Unknown, "lost")).Err(), codes.Unavailable)
 	}
 }
 
@@ -252,5 +277,5 @@ func TestOnlyRefusalsGetTheCodesOfRefusals(t *testing.T) {
 		}
 	}
 	refused := errs.New(errs.Busy, "gave up: %w", context.DeadlineExceeded)
-	testkit.Equal(t, "refused until the deadline", translate.StatusOf(refused).Code(), codes.Aborted)
+	testkit.Equal(t, "refused until the deadline", notApplied(translate.StatusOf(refused).Err()), true)
 }

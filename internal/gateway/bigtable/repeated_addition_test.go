@@ -3,11 +3,13 @@ package bigtable
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +20,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/rpc"
@@ -101,35 +104,83 @@ func TestAnAdditionThatWasOnlyRefusedIsRetried(t *testing.T) {
 		got, ofRows = codesOf(within(ofRows), t, u, "entries{"+addOne("a", "sum")+"}")
 		return got + status.Code(u.conn.Invoke(within(ofRow), method, req, new(pb.MutateRowResponse), grpc.Trailer(&ofRow))).String()
 	}
-	testkit.Equal(t, "the first attempts", both(0, 3*time.Second), "[Aborted]Aborted")
+	testkit.Equal(t, "the first attempts", both(0, 3*time.Second), "[Unavailable]Unavailable")
 	network.on.Store(true)
 	testkit.Equal(t, "after one that got no answer", status.Code(u.conn.Invoke(attempt(t.Context(), 2, ofRow), method, req, new(pb.MutateRowResponse))), codes.Unknown)
 	testkit.Equal(t, "the second attempts", both(1, time.Minute), "[OK]OK")
 	testkit.Equal(t, "the sum", sumOf(t, u, "a"), 2)
 }
 
-// Google's Go and Python clients send a put again, with nothing to mark it, if its answer is lost.
-func TestBugARetriedPutUndoesAWriteThatCameBetweenItsAttempts(t *testing.T) {
+// A retry of a put has the bytes of a second write, so it is one: see "Where they end" in docs/design/guarantees.md.
+// With a timestamp for each value, it hides nothing that came between.
+func TestARetriedPutIsANewWrite(t *testing.T) {
 	u := serveCluster(t)
 	table := u.create(t, "t")
-	for _, value := range []string{"retried", "between", "retried"} {
-		method, req := request(t, "MutateRow", fmt.Sprintf(`table_name:T row_key:"a" mutations{set_cell{family_name:"f" timestamp_micros:1000 value:%q}}`, value))
-		testkit.Check(t, u.conn.Invoke(t.Context(), method, req, new(pb.MutateRowResponse)))
-	}
-	if got := string(must(table.ReadRow(t.Context(), "a"))(t)["f"][0].Value); got != "between" {
-		testkit.KnownBug(t, 403)("the cell has %q", got)
+	for between, want := range map[string]string{
+		`set_cell{family_name:"f" timestamp_micros:1000 value:"between"}`: "f:@1=retried",
+		`set_cell{family_name:"f" timestamp_micros:2000 value:"between"}`: "f:@2=between f:@1=retried",
+		`delete_from_row{}`: "f:@1=retried",
+	} {
+		const retried = `set_cell{family_name:"f" timestamp_micros:1000 value:"retried"}`
+		for _, mutation := range []string{`delete_from_row{}`, retried, between, retried} {
+			method, req := request(t, "MutateRow", `table_name:T row_key:"a" mutations{`+mutation+`}`)
+			testkit.Check(t, u.conn.Invoke(t.Context(), method, req, new(pb.MutateRowResponse)))
+		}
+		testkit.Equal(t, "the row after "+between, rowOf(t, table, "a"), want)
 	}
 }
 
-// Before v1.59.0, Google's Go client sends an addition again, with nothing to mark it, if its answer is lost.
+// olderGoClient has the headers of Google's Go client before v1.59.0, which retries additions and numbers no attempt.
+// From v1.41.0 on it sends back the cookies that it has been given.
+func olderGoClient(t *testing.T, returnsCookies bool, given ...metadata.MD) context.Context {
+	flags := must(proto.Marshal(&pb.FeatureFlags{RoutingCookie: returnsCookies}))(t)
+	headers := metadata.Pairs("google-cloud-resource-prefix", fullName("t"), "bigtable-features", base64.URLEncoding.EncodeToString(flags))
+	for _, md := range given {
+		for name, values := range md {
+			if strings.HasPrefix(name, "x-goog-cbt-cookie-") {
+				headers[name] = values
+			}
+		}
+	}
+	return metadata.NewOutgoingContext(t.Context(), headers)
+}
+
+// B475. The cookie must be with the client before the write is sent, since the connection may break at any time after that.
 func TestBugAnAdditionThatIsRetriedWithNoMarkCountsTwice(t *testing.T) {
-	u := serveCluster(t)
-	createAggregates(t, u)
+	seeds, network := clustertest.Start(t, clustertest.Options{}).Seeds(), new(switchedNetwork)
+	direct, u := serveOver(t, rpc.TCP{}, seeds), serveOver(t, network, seeds)
+	createAggregates(t, direct)
+	entries := "entries{" + addOne("a", "sum") + "} entries{" + addOne("b", "max") + "}"
+	_, req := request(t, "MutateRows", "table_name:T "+entries)
+	ctx, cancel := context.WithTimeout(olderGoClient(t, true), time.Minute)
+	defer cancel()
+	first := must(u.rawData.MutateRows(ctx, req.(*pb.MutateRowsRequest)))(t)
+	header := must(first.Header())(t)
+	network.on.Store(true)
+	testkit.Check(t, errorOf(drain(first, nil)))
+
+	got, _ := codesOf(olderGoClient(t, true, header), t, direct, entries)
+	testkit.Equal(t, "the retry, at another gateway", got, "[Unknown OK]")
+	got, _ = codesOf(olderGoClient(t, false), t, direct, entries)
+	testkit.Equal(t, "a client that returns no cookie", got, "[FailedPrecondition OK]")
+	testkit.Equal(t, "the sum", sumOf(t, direct, "a"), 1)
+}
+
+func TestAnAdditionThatWasOnlyRefusedIsRetriedWithoutANumber(t *testing.T) {
+	seeds := clustertest.Start(t, clustertest.Options{}).Seeds()
+	direct, cutOff := serveOver(t, rpc.TCP{}, seeds), serveOver(t, new(switchedNetwork), seeds)
+	createAggregates(t, direct)
 	method, req := request(t, "MutateRow", "table_name:T "+addOne("a", "sum"))
-	for range 2 {
-		testkit.Check(t, u.conn.Invoke(t.Context(), method, req, new(pb.MutateRowResponse)))
+	var header, trailer metadata.MD
+	try := func(u *user, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(olderGoClient(t, true, header, trailer), timeout)
+		defer cancel()
+		return u.conn.Invoke(ctx, method, req, new(pb.MutateRowResponse), grpc.Header(&header), grpc.Trailer(&trailer))
 	}
-	if sum := sumOf(t, u, "a"); sum != 1 {
-		testkit.KnownBug(t, 475)("the sum is %d", sum)
-	}
+	testkit.Equal(t, "the first attempt was refused", notApplied(try(cutOff, 3*time.Second)), true)
+	refused := trailer
+	testkit.Check(t, try(direct, time.Minute))
+	trailer = refused // The second answer is lost.
+	wantCode(t, "the third attempt", try(direct, time.Minute), codes.Unknown)
+	testkit.Equal(t, "the sum", sumOf(t, direct, "a"), 1)
 }

@@ -2,7 +2,6 @@ package bigtable
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -42,30 +41,16 @@ func (s *dataServer) write(ctx context.Context, path translate.TablePath, b *row
 		return found
 	}
 	if s.slow.any() && admission.Crowds(ctx) && s.slow.among(owners(nil)) {
-		return slices.Repeat([]error{translate.AsUnavailable(errSlowServer)}, b.Len())
+		return slices.Repeat([]error{errSlowServer}, b.Len())
 	}
-	ctx, cancel, err := admission.WriteContext(ctx)
+	ctx, cancel, err := admission.WriteContext(ctx, b.Idempotent())
 	if err != nil {
 		return slices.Repeat([]error{err}, b.Len())
 	}
 	defer cancel()
 	failures := table.WriteWith(client.WithInstance(ctx, path.Instance), cells, entries, client.WriteOptions{Forwarded: true, Patient: true})
-	return s.slow.judge(ctx, failures, owners)
-}
-
-// judge notes the owners of a write's failures if it has had to make way, and gives them the codes that stock clients retry.
-func (s *slowServers) judge(ctx context.Context, failures []error, owners func([]error) map[owner]bool) []error {
-	if failures == nil {
-		return nil
-	}
-	madeWay := errors.Is(context.Cause(ctx), admission.ErrMadeWay)
-	if madeWay {
-		s.add(owners(failures))
-	}
-	if madeWay || errors.Is(context.Cause(ctx), admission.ErrStoodStill) { // As a starved machine may, with nothing else amiss.
-		for i, err := range failures {
-			failures[i] = translate.AsUnavailable(err)
-		}
+	if failures != nil && admission.MadeWay(ctx) {
+		s.slow.add(owners(failures))
 	}
 	return failures
 }

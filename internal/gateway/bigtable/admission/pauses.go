@@ -31,8 +31,8 @@ const (
 	longPause = time.Second
 )
 
-// ErrStoodStill is the cause with which a call's context ends if the call has waited through a longPause.
-var ErrStoodStill = errors.New("the gateway has stood still, and the request may have been given up meanwhile")
+// errStoodStill is the cause with which a call's context ends if the call has waited through a longPause.
+var errStoodStill = errors.New("the gateway has stood still, and the request may have been given up meanwhile")
 
 // Host is the server that a gateway belongs to.
 type Host interface {
@@ -233,8 +233,8 @@ func (p *pulse) permit(ctx context.Context, host Host, a dating, check func() er
 			cancel(nil)
 			return 0, errs.New(errs.Unreachable, "not sent: %w", err)
 		case b.longEnded.After(a.since):
-			cancel(ErrStoodStill)
-			return 0, errs.New(errs.Unreachable, "not sent: %w", ErrStoodStill)
+			cancel(errStoodStill)
+			return 0, errs.New(errs.Unreachable, "not sent: %w", errStoodStill)
 		case b.settling && b.number-a.beat < maxSettleBeats:
 			return 0, errCatchingUp
 		}

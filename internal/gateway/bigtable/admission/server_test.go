@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding/gzip"
-
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -52,8 +52,10 @@ func TestRequestsThatWouldSwellAreNotDecoded(t *testing.T) {
 	if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "fields") {
 		t.Errorf("it was decoded: %v", err)
 	}
-	_, err = c.PingAndWarm(t.Context(), new(pb.PingAndWarmRequest), grpc.UseCompressor(gzip.Name))
+	var trailer metadata.MD
+	_, err = c.PingAndWarm(t.Context(), new(pb.PingAndWarmRequest), grpc.UseCompressor(gzip.Name), grpc.Trailer(&trailer))
 	testkit.Equal(t, "a compressed request", status.Code(err), codes.Unimplemented)
+	testkit.Equal(t, "the encodings that its refusal names (B652)", strings.Join(trailer["grpc-accept-encoding"], ","), "identity")
 }
 
 // B87: two bytes of such a request are fifty or more when decoded, and 2,048 calls may each have one.
@@ -62,7 +64,7 @@ func TestBugSmallRequestsWithManyFieldsNeedNoRoom(t *testing.T) {
 	many := new(pb.PingAndWarmRequest) // A write would wait for half a minute.
 	many.ProtoReflect().SetUnknown(slices.Repeat([]byte{15 << 3, 0}, 4000))
 	_, err := c.PingAndWarm(t.Context(), many)
-	testkit.Equal(t, "many fields", status.Code(err), codes.Aborted)
+	testkit.Equal(t, "many fields", status.Code(err), codes.Unavailable)
 	_, err = c.PingAndWarm(t.Context(), &pb.PingAndWarmRequest{AppProfileId: strings.Repeat("x", 8000)})
 	testkit.Check(t, err)
 }

@@ -168,7 +168,7 @@ func TestBugLargeRequestsOutrunTheCollector(t *testing.T) {
 		_, err := pb.NewBigtableClient(conn).PingAndWarm(t.Context(), &pb.PingAndWarmRequest{AppProfileId: strings.Repeat("x", bytes)})
 		return status.Code(err)
 	}
-	testkit.Equal(t, "a large request", ping(2<<20), codes.Aborted)
+	testkit.Equal(t, "a large request", ping(2<<20), codes.Unavailable)
 	testkit.Equal(t, "a small one", ping(100), codes.OK)
 	close(collected)
 	s.heap.Pace(0)

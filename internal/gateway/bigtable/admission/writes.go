@@ -7,7 +7,6 @@ import (
 
 	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/gateway/bigtable/translate"
 	"github.com/terntables/tern/internal/rpc/access"
 )
 
@@ -17,23 +16,30 @@ import (
 const (
 	// maxWriteWait bounds each of those two waits, if the deadline does not do so first.
 	maxWriteWait = 30 * time.Second
+	// maxUnrepeatedWait takes its place for the tablet of a write that no stock client repeats. It is the time that they give a batch.
+	maxUnrepeatedWait = 10 * time.Minute
 	// maxReplyTime is the most that is set aside for an answer to travel.
 	maxReplyTime = 500 * time.Millisecond
 	// fairWait is longer than a server keeps a write waiting before it pushes back.
 	fairWait = 900 * time.Millisecond
 )
 
-// ErrMadeWay is the cause with which the context of a write ends if it has to make way.
-var ErrMadeWay = errors.New("the write was waiting for its tablet, and the gateway needed its room")
+var errWriteMadeWay = errors.New("the write was waiting for its tablet, and the gateway needed its room")
+
+// MadeWay reports whether the context of a write has ended because others needed its room.
+func MadeWay(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errWriteMadeWay) }
 
 // Timeout is how long a write may wait. It ends a little before the caller gives up. Otherwise the caller would hear only
 // DEADLINE_EXCEEDED, which says nothing of what became of any entry.
-func Timeout(ctx context.Context) time.Duration {
+func Timeout(ctx context.Context) time.Duration { return timeoutWithin(ctx, maxWriteWait) }
+
+func timeoutWithin(ctx context.Context, limit time.Duration) time.Duration {
 	deadline, ok := ctx.Deadline()
 	if !ok {
-		return maxWriteWait
+		return limit
 	}
-	return timeoutOf(time.Until(deadline))
+	left := time.Until(deadline)
+	return min(limit, left-replyTimeOf(left))
 }
 
 func timeoutOf(left time.Duration) time.Duration { return min(maxWriteWait, left-replyTimeOf(left)) }
@@ -44,10 +50,13 @@ func ReplyTime(deadline time.Time) time.Duration { return replyTimeOf(time.Until
 func replyTimeOf(left time.Duration) time.Duration { return min(left/5, maxReplyTime) }
 
 // WriteContext returns the context for the write that a call asks for, which waits out pushback, unless CallerWaits fails.
-// A call has one at a time, and must end it before it answers.
-func WriteContext(ctx context.Context) (_ context.Context, end func(), _ error) {
-	c := callOf(ctx)
-	ctx, release := context.WithTimeout(ctx, Timeout(ctx))
+// A call has one at a time, and must end it before it answers. Repeatable says that a stock client sends the write again after a refusal.
+func WriteContext(ctx context.Context, repeatable bool) (_ context.Context, end func(), _ error) {
+	c, limit := callOf(ctx), maxUnrepeatedWait
+	if repeatable {
+		limit = maxWriteWait
+	}
+	ctx, release := context.WithTimeout(ctx, timeoutWithin(ctx, limit))
 	asked := time.Now()
 	if err := CallerWaits(ctx); err != nil {
 		release()
@@ -90,7 +99,7 @@ func (h *holder) evict() {
 	stalled, makeWay := h.caller.Stalled(), h.makeWay
 	h.mu.Unlock()
 	if stalled && makeWay != nil {
-		makeWay(ErrMadeWay)
+		makeWay(errWriteMadeWay)
 	} else if stalled {
 		h.connection.caller.Evict()
 	}
@@ -111,11 +120,7 @@ func (c *call) take(room *budget.Budget, amount int64) error {
 	}
 	ctx, stop := c.yielding(c.Context())
 	defer stop()
-	err := room.TakeWithin(ctx, &c.caller, amount, Timeout(ctx))
-	if errors.Is(context.Cause(ctx), ErrMadeWay) {
-		return translate.AsUnavailable(err)
-	}
-	return err
+	return room.TakeWithin(ctx, &c.caller, amount, Timeout(ctx))
 }
 
 // awaitCollector is called before a large request is read. A write that made way here would only leave its room to the next.

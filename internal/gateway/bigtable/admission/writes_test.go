@@ -49,7 +49,7 @@ func writerTo(t *testing.T, adjust func(*Server)) func(bytes, mutations int) cod
 	}
 }
 
-// B99 and B104: Python's client does not repeat a write that is ABORTED.
+// B99 and B104: stock clients do not repeat every write that is refused.
 func TestAWriteWaitsForASlowCollection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		write := writerTo(t, func(s *Server) {

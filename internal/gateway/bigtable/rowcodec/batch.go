@@ -1,6 +1,7 @@
 package rowcodec
 
 import (
+	"slices"
 	"unicode/utf8"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
@@ -16,6 +17,9 @@ type Batch struct {
 	cells   block.Block
 	entries []int // The number of cells in each.
 	scratch []cell.Cell
+
+	additions []int // The entries that add to an aggregate.
+	stamped   bool  // Some put asks for the server's time.
 }
 
 // Len returns the number of entries.
@@ -29,20 +33,15 @@ func (b *Batch) Cells() (_ *block.Block, entries []int) {
 	return &b.cells, b.entries
 }
 
-// Adds reports whether any entry adds to an aggregate.
-func (b *Batch) Adds() bool {
-	var c cell.Cell
-	for i := range b.cells.Len() {
-		if b.cells.Cell(i, &c); c.Kind == cell.Add {
-			return true
-		}
-	}
-	return false
-}
+// Additions returns the indexes of the entries that add to an aggregate.
+func (b *Batch) Additions() []int { return b.additions }
+
+// Idempotent reports whether stock clients take it to be safe to send again.
+func (b *Batch) Idempotent() bool { return len(b.additions) == 0 && !b.stamped }
 
 // Sift removes each entry that has a cell to which check objects. It returns a slot for each entry that there was.
 func (b *Batch) Sift(check func(*cell.Cell) error) []error {
-	var kept Batch
+	kept := Batch{stamped: b.stamped}
 	var c cell.Cell
 	objections, end := make([]error, b.Len()), 0
 	for entry, cells := range b.entries {
@@ -51,6 +50,9 @@ func (b *Batch) Sift(check func(*cell.Cell) error) []error {
 			objections[entry] = check(&c)
 		}
 		if end += cells; objections[entry] == nil {
+			if _, adds := slices.BinarySearch(b.additions, entry); adds {
+				kept.additions = append(kept.additions, kept.Len())
+			}
 			kept.cells.AddSpan(block.Span{Block: &b.cells, From: end - cells, To: end})
 			kept.entries = append(kept.entries, cells)
 		}
@@ -61,16 +63,20 @@ func (b *Batch) Sift(check func(*cell.Cell) error) []error {
 
 func (b *Batch) reset() {
 	b.cells.Reset()
-	b.entries = b.entries[:0]
+	b.entries, b.additions, b.stamped = b.entries[:0], b.additions[:0], false
 }
 
 // Add appends an entry, or changes nothing and says what is wrong with it.
 func (b *Batch) Add(e translate.Entry) error {
 	cells, err := translate.ToCells(b.scratch[:0], e)
-	if err == nil {
-		b.addCells(cells)
+	if err != nil {
+		return err
 	}
-	return err
+	if slices.ContainsFunc(cells, func(c cell.Cell) bool { return c.Kind == cell.Add }) {
+		b.additions = append(b.additions, b.Len())
+	}
+	b.addCells(cells)
+	return nil
 }
 
 // addCells appends an entry that has been built in b.scratch.
@@ -81,6 +87,9 @@ func (b *Batch) addCells(cells []cell.Cell) {
 }
 
 func (b *Batch) addRow(cells []cell.Cell) {
+	for i := range cells {
+		b.stamped = b.stamped || cells[i].Timestamp == cell.ServerTime
+	}
 	b.cells.AddRow(cells)
 	b.entries = append(b.entries, len(cells))
 }

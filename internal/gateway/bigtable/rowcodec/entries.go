@@ -112,6 +112,8 @@ func (r *Request) Table() (translate.TablePath, error) {
 func (r *Request) SendResults(written []error, send func(any) error) error {
 	const usualResultBytes = 8
 	response := make([]byte, 0, min(r.entries*usualResultBytes, responseBytes))
+	var encoded error
+	var status []byte
 	for i := range r.entries {
 		var result error
 		if i < len(r.refusals) {
@@ -120,9 +122,12 @@ func (r *Request) SendResults(written []error, send func(any) error) error {
 		if result == nil && written != nil {
 			result, written = written[0], written[1:]
 		}
-		status, err := encodeStatus(result)
-		if err != nil {
-			return err
+		if result != encoded { //nolint:errorlint // The entries of a refused batch share one error, which is encoded once.
+			var err error
+			if status, err = encodeStatus(result); err != nil {
+				return err
+			}
+			encoded = result
 		}
 		response = appendResult(response, i, status)
 		if len(response) >= responseBytes || i == r.entries-1 {

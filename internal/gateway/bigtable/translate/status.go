@@ -3,12 +3,15 @@ package translate
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/anypb"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -28,12 +31,13 @@ func shortened(message string) string {
 	return strings.ToValidUTF8(message, "?")
 }
 
+// notApplied is the detail that tells a refusal from an unknown outcome with the same code. A constant cannot fail to be encoded.
+var notApplied, _ = anypb.New(&errdetails.ErrorInfo{Reason: "NOT_APPLIED", Domain: "tern"})
+
 // StatusOf is the one place where errors get their codes. Nil gives nil, or OK.
 //
-// Stock clients retry both ABORTED and UNAVAILABLE, when they hold a request to
-// be idempotent. We keep the two apart: ABORTED is never applied, UNAVAILABLE
-// may have been. RetryInfo makes them retry whatever the code, so it goes with
-// refusals alone.
+// A refusal for a passing cause is UNAVAILABLE, because that is the only code for it that every stock client retries.
+// An unknown outcome has that code too, so only a refusal has details: notApplied, and RetryInfo, on which some clients retry any call.
 func StatusOf(err error) *status.Status {
 	if err == nil {
 		return nil
@@ -49,39 +53,40 @@ func StatusOf(err error) *status.Status {
 		return status.FromProto(cut)
 	}
 	e := errs.From(err)
-	s := status.New(codeOf(e), shortened(e.Message))
+	s := &statuspb.Status{Code: int32(codeOf(e)), Message: shortened(e.Message)}
 	if e.Kind.Retryable() {
-		advice := &errdetails.RetryInfo{RetryDelay: durationpb.New(max(e.RetryAfter, minRetryDelay))}
-		if advised, err := s.WithDetails(advice); err == nil {
-			return advised
-		}
+		advice, _ := anypb.New(&errdetails.RetryInfo{RetryDelay: durationpb.New(max(e.RetryAfter, minRetryDelay))}) // Two numbers cannot fail to be encoded.
+		s.Details = []*anypb.Any{advice, notApplied}
 	}
-	return s
+	return status.FromProto(s)
 }
 
-// AsUnavailable gives a refusal that would be ABORTED the code which every stock client retries. Other errors stay as they are.
-func AsUnavailable(err error) error {
+// unrepeatedCalls are the changes that stock clients leave it to the program to repeat.
+var unrepeatedCalls = []string{
+	"CheckAndMutateRow", "ReadModifyWriteRow",
+	"CreateTable", "UpdateTable", "DeleteTable", "ModifyColumnFamilies", "DropRowRange",
+	"CreateBackup", "UpdateBackup", "DeleteBackup", "CopyBackup", "RestoreTable",
+}
+
+// StatusOfCall is StatusOf for the error that ends a call. A refusal of one of unrepeatedCalls is ABORTED,
+// so that a program can tell by the code alone that a repeat is safe.
+func StatusOfCall(method string, err error) *status.Status {
 	s := StatusOf(err)
-	if s.Code() != codes.Aborted {
-		return err
+	if s.Code() != codes.Unavailable || !IsRefusal(err) || !slices.Contains(unrepeatedCalls, method) {
+		return s
 	}
-	changed := s.Proto()
-	changed.Code = int32(codes.Unavailable)
-	return status.ErrorProto(changed)
+	aborted := s.Proto()
+	aborted.Code = int32(codes.Aborted)
+	return status.FromProto(aborted)
 }
 
-// IsRefusal reports whether an error says that nothing was applied, also after AsUnavailable.
-func IsRefusal(err error) bool {
-	if own, ok := err.(interface{ GRPCStatus() *status.Status }); ok {
-		return len(own.GRPCStatus().Details()) > 0 // Its RetryInfo.
-	}
-	return errs.KindOf(err).Retryable() || errs.KindOf(err).Final()
-}
+// IsRefusal reports whether an error says that nothing was applied.
+func IsRefusal(err error) bool { return errs.KindOf(err).Refused() }
 
 func codeOf(e *errs.Error) codes.Code {
 	switch e.Kind {
 	case errs.Unreachable, errs.NotServing, errs.Busy:
-		return codes.Aborted
+		return codes.Unavailable
 	case errs.Invalid:
 		return codes.InvalidArgument
 	case errs.NotFound:

@@ -18,7 +18,7 @@ func TestALongRefusalFitsInTrailers(t *testing.T) {
 		long := "bad range " + strings.Repeat(filler, 20_000) + ": it ends before it starts"
 		for code, err := range map[codes.Code]error{
 			codes.InvalidArgument: errs.New(errs.Invalid, "%s", long),
-			codes.Aborted:         errs.New(errs.Busy, "%s", long),
+			codes.Unavailable:     errs.New(errs.Busy, "%s", long),
 			codes.Internal:        status.Error(codes.Internal, long),
 		} {
 			s := StatusOf(err)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
@@ -205,7 +206,7 @@ func (r *openRow) add(chunk *pb.ReadRowsResponse_CellChunk, each func(string, []
 }
 
 func (gateway) outcome(err error) history.Outcome {
-	if code := status.Code(err); code == codes.Aborted || code == codes.ResourceExhausted {
+	if s := status.Convert(err); s.Code() == codes.Aborted || s.Code() == codes.ResourceExhausted || saysNotApplied(s) {
 		return history.Refused
 	}
 	return history.Unknown
@@ -215,4 +216,12 @@ func (gateway) permanent(err error) bool {
 	return slices.Contains([]codes.Code{
 		codes.InvalidArgument, codes.NotFound, codes.FailedPrecondition, codes.Unimplemented, codes.Unauthenticated, codes.PermissionDenied,
 	}, status.Code(err))
+}
+
+// saysNotApplied reports whether a status has the detail that marks a refusal.
+func saysNotApplied(s *status.Status) bool {
+	return slices.ContainsFunc(s.Details(), func(detail any) bool {
+		info, ok := detail.(*errdetails.ErrorInfo)
+		return ok && info.Domain == "tern" && info.Reason == "NOT_APPLIED"
+	})
 }
