@@ -400,6 +400,10 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 ## Growth
 
 - [1180](1180-a-salt-a-file-for-each-table-and-no-marks.md) A salt in each checksum, a file for each table, and cuts with no marks
+- [1130](1130-a-refusal-is-unavailable-with-a-detail.md) A gateway's refusal is UNAVAILABLE, with a detail
+- [1132](1132-a-retried-put-is-a-new-write.md) A retried put is a new write
+- [1140](1140-what-shows-a-decimal-point.md) What shows that a file's point is a decimal point
+- [1141](1141-tests-of-imports-that-were-replaced.md) Tests of imports that were replaced
 
 ## Bugs
 

@@ -30,12 +30,12 @@ type retry struct {
 	shared  int64 // What the count of WithSharedProgress was then.
 }
 
-// lastBusy is the latest refusal by a node that had too much to do, or held a token to its limit.
+// lastBusy is the latest refusal by a node that had too much to do, held a token to its limit, or found a file damaged.
 // A call's time mostly runs out during a later attempt, whose own error says nothing of the cause.
 type lastBusy struct{ err error }
 
 func (b *lastBusy) note(err error) {
-	if errs.Is(err, errs.Busy) && !errors.Is(err, errCallersUnheard) && !errors.Is(err, errSharerGaveUp) {
+	if errs.Is(err, errs.Corrupt) || errs.Is(err, errs.Busy) && !errors.Is(err, errCallersUnheard) && !errors.Is(err, errSharerGaveUp) {
 		b.err = err
 	}
 }

@@ -629,3 +629,8 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2618](2618-b618-a-brotli-page-of-nulls.md) B618: a Parquet page of nulls is called damaged under Brotli
 - [2619](2619-b619-a-server-reported-the-deadline-first.md) B619: the test of a siege took its own deadline for a failure
 - [2083](2083-b83-drops-overtook-each-other.md) B83: drops of rows waited for a slow client's, or were overtaken without end
+- [2650](2650-b650-stock-clients-gave-up-batches.md) B650: stock clients gave up whole batches in an ordinary recovery
+- [2652](2652-b652-a-refusal-named-no-encoding.md) B652: the refusal of a compressed request named no encoding
+- [2660](2660-b660-a-separator-in-a-name-passed.md) B660: one device's rows lay under another's prefix, by most separators
+- [2661](2661-b661-a-tsv-file-with-three-decimals-was-refused.md) B661: a TSV file with three decimals was refused
+- [2662](2662-b662-an-export-of-influxdb-was-refused.md) B662: an export of InfluxDB was refused
