@@ -132,7 +132,7 @@ func (r *request) encode(parts []*part) (row []byte) {
 	if len(parts) > 1 || parts[0].cells < cells.Len() {
 		cells = r.copyCells(parts)
 	}
-	r.message.Table = parts[0].tablets.Table()
+	r.message.Table, r.message.Milliseconds = parts[0].tablets.Table(), parts[0].milliseconds
 	r.message.Cells = cells.Encode(r.message.Cells[:0], block.Fast)
 	// A server would take many single writes for a batch, and keep them waiting. That would make the next call larger still.
 	r.message.Urgent = (len(parts) > 1 || parts[0].write.options.Separate) && !slices.ContainsFunc(parts, func(p *part) bool {

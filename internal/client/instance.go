@@ -12,6 +12,7 @@ type instanceKey struct{}
 
 // WithInstance returns a context under which the tables and backups of other Bigtable instances
 // are not found and not listed. A request that makes a table or a backup names its instances itself.
+// Its writes are in milliseconds: see wire.WriteRequest.
 func WithInstance(ctx context.Context, i schema.Instance) context.Context {
 	return context.WithValue(ctx, instanceKey{}, i)
 }
@@ -20,6 +21,9 @@ func instanceOf(ctx context.Context) schema.Instance {
 	i, _ := ctx.Value(instanceKey{}).(schema.Instance)
 	return i
 }
+
+// inMilliseconds reports whether the caller is a client of the Bigtable API, which has no finer timestamps.
+func inMilliseconds(ctx context.Context) bool { return instanceOf(ctx) != "" }
 
 func (c *Client) newMap(table *schema.Table) *locate.Map {
 	m := locate.NewMap(c.directory, table.ID)

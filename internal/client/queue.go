@@ -23,7 +23,9 @@ const (
 type destination struct {
 	tablets *locate.Map
 	server  *locate.Server
-	relayed bool // The server is a relay, and the parts are for the members of its group.
+	// milliseconds is as in wire.WriteRequest. It is here so that writes which differ in it share no call.
+	milliseconds bool
+	relayed      bool // The server is a relay, and the parts are for the members of its group.
 }
 
 // queue holds the parts that wait for one destination, and counts the calls in flight to it.

@@ -131,7 +131,7 @@ func (c *call) runRelayed() {
 	r.shares, r.owners, r.sums = r.shares[:0], r.owners[:0], r.sums[:0]
 	for _, p := range c.parts {
 		r.owners = append(r.owners, p.server)
-		r.shares = append(r.shares, wire.Share{ShareValidity: p.via.validity, Entries: len(p.entries)})
+		r.shares = append(r.shares, wire.Share{ShareValidity: p.via.validity, Entries: len(p.entries), Milliseconds: p.milliseconds})
 		for _, e := range p.entries {
 			r.summer.Add(block.Span{Block: p.write.cells, From: e.from, To: e.to})
 		}

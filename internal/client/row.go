@@ -23,7 +23,7 @@ func (t *Table) CheckAndMutate(
 		return true, t.mutateWithConsent(ctx, row, then)
 	}
 	reply, err := toOwner(ctx, t, row, wire.CheckAndMutate, func(id ids.Table) *wire.CheckAndMutateRequest {
-		return &wire.CheckAndMutateRequest{Table: id, Row: row, Predicate: predicate, Then: then, Else: otherwise}
+		return &wire.CheckAndMutateRequest{Table: id, Row: row, Predicate: predicate, Then: then, Else: otherwise, Milliseconds: inMilliseconds(ctx)}
 	})
 	if err != nil {
 		return false, err

@@ -60,7 +60,7 @@ func (t *Table) WriteWith(ctx context.Context, cells *block.Block, entries []int
 	if w.made = Now(); options.Forwarded {
 		w.made = unknownMoment()
 	}
-	w.caller = callerOf(ctx)
+	w.caller, w.milliseconds = callerOf(ctx), inMilliseconds(ctx)
 	w.acknowledged, _ = ctx.Value(acknowledgedKey{}).(func(int))
 	w.admit(entries)
 	w.run()
@@ -126,14 +126,15 @@ func (t *Table) Wait(ctx context.Context, p *Pacer, refusal error) error {
 // server takes or refuses a call's entries for one row together. So no entry overtakes
 // another of its row, unless the outcome of that one is unknown.
 type write struct {
-	table   *Table
-	ctx     context.Context
-	caller  *caller // Nil unless it is a gateway's.
-	cells   *block.Block
-	options WriteOptions
-	entries int
-	made    Moment
-	wake    notify.Signal // Raised when returned needs a look.
+	table        *Table
+	ctx          context.Context
+	caller       *caller // Nil unless it is a gateway's.
+	cells        *block.Block
+	options      WriteOptions
+	milliseconds bool // As in wire.WriteRequest.
+	entries      int
+	made         Moment
+	wake         notify.Signal // Raised when returned needs a look.
 
 	acknowledged func(entries int) // Nil, or see WithAcknowledged.
 
@@ -418,7 +419,7 @@ func (w *write) cut(m *locate.Map) {
 		}
 		p := w.byServer[server]
 		if p == nil {
-			p = w.newPart(destination{tablets: m, server: server})
+			p = w.newPart(destination{tablets: m, server: server, milliseconds: w.milliseconds})
 			w.byServer[server], w.cutParts = p, append(w.cutParts, p)
 		}
 		p.add(e)

@@ -98,6 +98,9 @@ func (s *server) checkAndMutate(ctx context.Context, request *wire.CheckAndMutat
 				}
 			}
 		}
+		if request.Milliseconds {
+			row.WriteInMilliseconds()
+		}
 		if request.Version != 0 {
 			if row.TableVersion() > request.Version {
 				return nil, errs.New(errs.Precondition, "the table was changed meanwhile: look at it again")

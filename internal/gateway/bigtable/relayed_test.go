@@ -3,11 +3,13 @@ package bigtable
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"cloud.google.com/go/bigtable"
 
+	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/clustertest"
 )
@@ -15,18 +17,19 @@ import (
 func TestAStockClientsWideBatchGoesThroughARelay(t *testing.T) {
 	const servers, tablets, mostBatches = 12, 48, 2000
 	var relayed, direct atomic.Int64
+	seeds := clustertest.Start(t, clustertest.Options{Servers: servers}).Seeds()
 	u := serveOver(t, hookedNetwork{before: func(p []byte) {
 		if bytes.Contains(p, []byte(wire.RelayWrite)) {
 			relayed.Add(1)
 		} else if bytes.Contains(p, []byte(wire.Write)) {
 			direct.Add(1)
 		}
-	}}, clustertest.Start(t, clustertest.Options{Servers: servers}).Seeds())
+	}}, seeds)
 	rows := make([]string, tablets)
 	for i := range rows {
 		rows[i] = fmt.Sprintf("truck-%02d", i)
 	}
-	conf := &bigtable.TableConf{TableID: "t", SplitKeys: rows[1:], ColumnFamilies: map[string]bigtable.Family{"f": {}}}
+	conf := &bigtable.TableConf{TableID: "t", SplitKeys: rows[1:], ColumnFamilies: map[string]bigtable.Family{"f": {}, "g": {}}}
 	if err := u.admin.CreateTableFromConf(t.Context(), conf); err != nil { //nolint:staticcheck // As most programs still do.
 		t.Fatal(err)
 	}
@@ -49,6 +52,18 @@ func TestAStockClientsWideBatchGoesThroughARelay(t *testing.T) {
 	for _, row := range rows {
 		if got := must(table.ReadRow(t.Context(), row))(t)["f"]; len(got) != 1 || string(got[0].Value) != row+value {
 			t.Errorf("%s has %v", row, got)
+		}
+	}
+
+	// B651: the owner must learn through the relay that the writes are in milliseconds.
+	native := serve(t, seeds)
+	for batch := int64(2); relayed.Swap(0) == 0; batch++ {
+		writeNatively(t, native, cell.Put, rows[0], "g", batch*1000+456, "wrong")
+		if failures, err := table.ApplyBulk(t.Context(), rows, slices.Repeat([]*bigtable.Mutation{set("g", "q", bigtable.Timestamp(batch*1000), "right")}, tablets)); failures != nil || err != nil {
+			t.Fatal(failures, err)
+		}
+		if got := columnOf(t, table, rows[0], "g"); got[batch*1000+456] != "right" || batch == mostBatches {
+			t.Fatalf("after batch %d the column has %v", batch, got)
 		}
 	}
 }

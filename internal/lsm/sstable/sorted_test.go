@@ -114,7 +114,7 @@ func TestStats(t *testing.T) {
 	})
 	want := Stats{
 		Range: keys.Range{Start: []byte("b"), End: []byte("d\x00")}, Rows: 3, Cells: 4, Deletes: 2, RowDeletes: 2,
-		Families: []string{"x", "y"}, MinTimestamp: 3, MaxTimestamp: 7, MedianTimestamp: 7, Spread: 4, TimestampChanges: 1,
+		Families: []string{"x", "y"}, MinTimestamp: 3, MaxTimestamp: 7, MedianTimestamp: 7, Spread: 4, LatestFiner: 7, TimestampChanges: 1,
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)

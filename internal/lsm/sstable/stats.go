@@ -29,6 +29,7 @@ type Stats struct {
 	MinTimestamp, MaxTimestamp int64
 	MedianTimestamp            int64 // Of a sample. Zero if that met no put.
 	Spread                     int64 // From the tenth to the ninetieth percentile of that sample.
+	LatestFiner                int64 // See block.Span.LatestFiner.
 
 	Suffix *TimeSuffix // Nil unless the row keys follow the timestamps.
 
@@ -64,6 +65,7 @@ func (s *statsBuilder) add(span block.Span) {
 	s.Cells += int64(span.To - span.From)
 	least, most, deletes := span.Timestamps()
 	s.MinTimestamp, s.MaxTimestamp = min(s.MinTimestamp, least), max(s.MaxTimestamp, most)
+	s.LatestFiner = max(s.LatestFiner, span.LatestFiner())
 	if deletes {
 		s.countDeletes(span)
 	}

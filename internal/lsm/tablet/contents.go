@@ -68,6 +68,8 @@ type Slice struct {
 	DroppedAt int64 `cbor:"25,keyasint,omitempty"`
 	// DeletedAt is the Written of the flush that had the section's latest delete. See LastDelete.
 	DeletedAt int64 `cbor:"26,keyasint,omitempty"`
+	// FinerUntil is after every timestamp in the section that is no whole millisecond. It is zero if an earlier version wrote the section.
+	FinerUntil int64 `cbor:"27,keyasint,omitempty"`
 }
 
 // LastDelete returns a horizon by which all the section's deletes had been made. A flush, or an earlier version, leaves DeletedAt zero.

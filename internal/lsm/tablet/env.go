@@ -34,6 +34,8 @@ type Env struct {
 	gapCells  int                 // See defaultGapCells.
 	mergeRoom *semaphore.Weighted // Of mergeRoomBytes.
 
+	latestFiner atomic.Int64 // The most that any Tablet.latestFiner has been.
+
 	mu    sync.Mutex
 	files map[ids.File]int // How many slices of live editions are in each file.
 }

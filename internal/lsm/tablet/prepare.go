@@ -36,7 +36,7 @@ func (v *View) Prepare(ctx context.Context, mutations []cell.Cell) ([]cell.Cell,
 	pin := v.pinner.pin(v.t.env, v.edition)
 	v.pins = append(v.pins, pin)
 	fs, horizon := underOneHorizon(v.edition.Families, *pin)
-	columns := columns{byName: map[string]map[string]*column{}, filled: map[string][]*column{}}
+	columns := newColumns()
 	for i := range mutations {
 		if m := &mutations[i]; NeedsPrepare(fs, m) {
 			columns.add(m, &fs.Find(m.Family).Rule)
@@ -70,6 +70,10 @@ type columns struct {
 	// filled lists, by family, at least the columns that have versions. So a write's many
 	// deletes of a family or of the row do not each visit all of its columns.
 	filled map[string][]*column
+}
+
+func newColumns() columns {
+	return columns{byName: map[string]map[string]*column{}, filled: map[string][]*column{}}
 }
 
 type column struct {

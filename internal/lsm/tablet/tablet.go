@@ -56,9 +56,12 @@ type Tablet struct {
 	gaps    []gap   // The latest first. Likewise.
 	active  bool    // The last of the memtables is not frozen.
 	closed  bool
+	// appliedFiner is the latest timestamp that Apply has been given which is no whole millisecond.
+	appliedFiner int64
 
-	env *Env
-	r   keys.Range
+	env         *Env
+	r           keys.Range
+	latestFiner atomic.Int64 // No such timestamp in any layer is later. It is set under mu.
 }
 
 // claim is a tablet's share in a memtable.
@@ -71,7 +74,9 @@ type claim struct {
 // Open returns a tablet with empty memtables. Whatever the log holds for it must
 // be applied before anything but Tidy and flushing is asked of it.
 func Open(env *Env, r keys.Range, c Contents) *Tablet {
-	return &Tablet{env: env, r: r, edition: env.publish(c), pins: &pins{last: c.horizon()}}
+	t := &Tablet{env: env, r: r, edition: env.publish(c), pins: &pins{last: c.horizon()}}
+	t.measureFiner()
+	return t
 }
 
 // Close lets go of the tablet's files and memtables. Open views stay valid.
@@ -142,6 +147,7 @@ func (t *Tablet) Apply(pos, durable ids.Position, b *block.Block, cells []int32)
 			t.direct = m
 		}
 	}
+	t.noteFiner(b, cells)
 	due, hint := m.Append(pos, durable, b, cells)
 	t.durable, t.applied, t.hint = max(t.durable, durable), pos, hint
 	return due
@@ -248,6 +254,7 @@ func (t *Tablet) Install(c Contents, flushed *Frozen) {
 		t.pins = new(pins)
 	}
 	t.env.release(old)
+	t.measureFiner()
 	if flushed != nil {
 		t.releaseBuffers(1 + slices.IndexFunc(t.buffers, func(b claim) bool { return b.Memtable == flushed.newest }))
 	}
@@ -267,8 +274,9 @@ func (t *Tablet) Split(ranges []keys.Range, contents []Contents) []*Tablet {
 	for i, r := range ranges {
 		children[i] = &Tablet{
 			env: t.env, r: r, pins: t.pins,
-			edition: t.env.publish(contents[i]), buffers: shared, durable: t.durable, applied: t.applied,
+			edition: t.env.publish(contents[i]), buffers: shared, durable: t.durable, applied: t.applied, appliedFiner: t.appliedFiner,
 		}
+		children[i].measureFiner()
 	}
 	t.close()
 	return children

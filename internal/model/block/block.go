@@ -369,6 +369,16 @@ func (s Span) Timestamps() (least, most int64, deletes bool) {
 	return least, most, deletes
 }
 
+// LatestFiner returns the latest timestamp that is no whole millisecond, or zero.
+func (s Span) LatestFiner() (latest int64) {
+	for i := s.From; i < s.To; i++ {
+		if ts := s.Block.Timestamp(i); ts%cell.Millisecond != 0 {
+			latest = max(latest, ts)
+		}
+	}
+	return latest
+}
+
 func (b *Block) hasVersions() bool {
 	if n := b.qualifiers.cycle(); n < b.count {
 		start := b.qualifiers

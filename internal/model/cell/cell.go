@@ -21,6 +21,9 @@ const (
 // ServerTime as the timestamp of a Put asks the server to choose one.
 const ServerTime int64 = -1
 
+// Millisecond is the granularity of the Bigtable API's timestamps, and of those that servers choose.
+const Millisecond int64 = 1000
+
 // Kind says what a cell does. The numbers are stored. Within a column, kinds
 // sort in this order, so a reader meets a delete before anything it covers.
 type Kind uint8

@@ -45,6 +45,8 @@ type WriteRequest struct {
 	// Batch, unless it is zero, is random, and the same in all the requests into which a client has cut one write.
 	// Only the first of them waits for its token's limit. Servers of cluster version 5 ignore it.
 	Batch uint64 `cbor:"6,keyasint,omitempty"`
+	// Milliseconds says that the writer has no finer timestamps, so each names the version that lies in its millisecond.
+	Milliseconds bool `cbor:"7,keyasint,omitempty"`
 }
 
 // WriteReply acknowledges every entry that it does not list.
@@ -69,6 +71,8 @@ type CheckAndMutateRequest struct {
 	Predicate *filter.Tree // Nil lets every cell through.
 	Then      []cell.Cell
 	Else      []cell.Cell
+	// Milliseconds is as in WriteRequest.
+	Milliseconds bool `cbor:",omitempty"`
 	// Version, unless it is zero, takes the predicate's place, and the row is not read. Then is applied unless
 	// the table has a later version, which gives errs.Precondition. Servers of cluster version 5 ignore it.
 	Version uint64 `cbor:",omitempty"`

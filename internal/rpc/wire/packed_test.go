@@ -17,7 +17,7 @@ type packed interface {
 // FuzzPackedLists requires that whatever can be unpacked survives being packed again.
 func FuzzPackedLists(f *testing.F) {
 	lists := []packed{
-		&Shares{{late.ShareValidity{BootID: 1 << 63, AssignmentEpoch: 2, Name: late.Name{ID: 3, Until: -4}, Gateway: 5, Wanted: 6}, 7}, {Entries: 1}},
+		&Shares{{late.ShareValidity{BootID: 1 << 63, AssignmentEpoch: 2, Name: late.Name{ID: 3, Until: -4}, Gateway: 5, Wanted: 6}, 7, true}, {Entries: 1}},
 		&ShareOutcomes{{}, {Refused: true}, {Logged: LogMark{Writer: 1, Position: 300}}},
 		&Hints{
 			{Range: keys.Range{End: []byte("a")}, Epoch: 1, Owner: Owner{Addr: "s"}},

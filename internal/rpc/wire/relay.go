@@ -67,10 +67,11 @@ func (w *SharedWrite) Sum(share int) uint64 {
 // Share is some adjacent entries of one writer for one owner, which the BootID of its terms names. They are all applied, or none.
 type Share struct {
 	late.ShareValidity
-	Entries int
+	Entries      int
+	Milliseconds bool // As in WriteRequest.
 }
 
-// Shares are packed as eight varints each.
+// Shares are packed as eight varints each. The last is twice Entries, and one more for Milliseconds.
 type Shares []Share
 
 // MarshalBinary implements encoding.BinaryMarshaler.
@@ -78,7 +79,11 @@ func (shares Shares) MarshalBinary() ([]byte, error) {
 	b := make([]byte, 0, 48*len(shares))
 	for i := range shares {
 		s := &shares[i]
-		b = appendNumbers(b, s.Sender, s.BootID, s.AssignmentEpoch, s.Name.ID, uint64(s.Name.Until-s.Wanted), uint64(s.Gateway), uint64(s.Wanted), uint64(s.Entries))
+		entries := 2 * uint64(s.Entries)
+		if s.Milliseconds {
+			entries++
+		}
+		b = appendNumbers(b, s.Sender, s.BootID, s.AssignmentEpoch, s.Name.ID, uint64(s.Name.Until-s.Wanted), uint64(s.Gateway), uint64(s.Wanted), entries)
 	}
 	return b, nil
 }
@@ -93,7 +98,9 @@ func (shares *Shares) UnmarshalBinary(b []byte) error {
 	for len(r.rest) > 0 && len(*shares) < MaxShares {
 		var s Share
 		s.Sender, s.BootID, s.AssignmentEpoch, s.Name.ID, s.Name.Until = r.number(), r.number(), r.number(), r.number(), time.Duration(r.number())
-		s.Gateway, s.Wanted, s.Entries = ids.Incarnation(r.number()), time.Duration(r.number()), int(r.number())
+		s.Gateway, s.Wanted = ids.Incarnation(r.number()), time.Duration(r.number())
+		entries := r.number()
+		s.Entries, s.Milliseconds = int(entries/2), entries%2 == 1
 		if s.Name.Until += s.Wanted; s.Entries < 1 || s.Entries > cell.MaxMutations {
 			return errBadPacking
 		}

@@ -121,6 +121,9 @@ func (w *write) divide(delivery *wire.SharedWrite) ([]share, error) {
 		if at += sent[i].Entries; at > len(w.entries) {
 			break
 		}
+		for j := from; j < at; j++ {
+			w.entries[j].milliseconds = sent[i].Milliseconds
+		}
 		shares[i] = share{&sent[i].ShareValidity, w.entries[from:at], w.rows[from:at], delivery.Sum(i)}
 	}
 	if at != len(w.entries) {

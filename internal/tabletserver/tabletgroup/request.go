@@ -41,10 +41,11 @@ type write struct {
 }
 
 type entry struct {
-	from, to int // Its cells.
-	tablet   int // In the tablets that classify was given.
-	err      error
-	leftOut  bool // See wire.WriteRequest.Entries.
+	from, to     int // Its cells.
+	tablet       int // In the tablets that classify was given.
+	err          error
+	leftOut      bool // See wire.WriteRequest.Entries.
+	milliseconds bool // As in wire.WriteRequest.
 }
 
 var writes = sync.Pool{New: func() any { return &write{locked: map[string]bool{}} }}
@@ -71,14 +72,14 @@ func (w *write) load(request *wire.WriteRequest) error {
 		if size = max(size, -size); size < 1 || size > n-at {
 			return errs.New(errs.Invalid, "malformed write: an entry is empty, or runs past the last cell")
 		}
-		w.entries = append(w.entries, entry{from: at, to: at + size, leftOut: leftOut})
+		w.entries = append(w.entries, entry{from: at, to: at + size, leftOut: leftOut, milliseconds: request.Milliseconds})
 		at += size
 	}
 	if len(request.Entries) > 0 && at < n {
 		return errs.New(errs.Invalid, "malformed write: some cells belong to no entry")
 	}
 	for ; at < n; at++ {
-		w.entries = append(w.entries, entry{from: at, to: at + 1})
+		w.entries = append(w.entries, entry{from: at, to: at + 1, milliseconds: request.Milliseconds})
 	}
 	w.rows = w.rows[:0]
 	for i := range w.entries {
@@ -205,7 +206,7 @@ func (w *write) check(e *entry, p *part) error {
 			return err
 		}
 		size += c.Size()
-		if c.NeedsStamp() && p.isAhead(w.time.micros) { // See Row.stampFor.
+		if c.NeedsStamp() && p.isAhead(w.time.micros) || e.milliseconds && p.Data.NeedsAlign(&c) { // See Row.stampFor for the first.
 			w.locked[string(row)] = true
 		} else if c.Kind == cell.Put {
 			p.stamped = p.stamped || c.Timestamp == cell.ServerTime

@@ -43,6 +43,8 @@ type Txn struct {
 	closed  closed
 	stamped bool // Its caller has taken the timestamps of its cells from Row.Now.
 	raised  bool // Row.Follow has gone beyond what the log has of a tablet's sequence.
+
+	milliseconds bool // As in wire.WriteRequest.
 }
 
 type opened struct {
@@ -203,6 +205,9 @@ func (r Row) Unreadable(err error) error {
 	return errs.New(errs.Busy, "the row cannot be read just now: %w", err)
 }
 
+// WriteInMilliseconds has the transaction commit its cells as wire.WriteRequest.Milliseconds says.
+func (r Row) WriteInMilliseconds() { r.tx.milliseconds = true }
+
 // Now returns the server's time for the row.
 func (r Row) Now() int64 {
 	r.tx.stamped = true
@@ -323,6 +328,13 @@ func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (record, error) {
 
 // prepare checks and completes the mutations of one row.
 func (r Row) prepare(ctx context.Context, cells []cell.Cell, now int64) ([]cell.Cell, error) {
+	if r.tx.milliseconds {
+		if err := r.view.Align(ctx, cells); errs.Is(err, errs.Precondition) {
+			return nil, err
+		} else if err != nil {
+			return nil, r.Unreadable(err)
+		}
+	}
 	size, reads, adds := 0, false, false
 	for i := range cells {
 		c := &cells[i]

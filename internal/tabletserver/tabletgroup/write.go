@@ -163,6 +163,7 @@ func (tg *Group) writeLocked(ctx context.Context, tx *Txn, w *write, entries []*
 			w.cells.Cell(i, &cells[len(cells)-1])
 		}
 	}
+	tx.milliseconds = entries[0].milliseconds
 	return tx.append(ctx, cells)
 }
 

@@ -15,8 +15,8 @@ import (
 )
 
 // granularity is that of every table, in microseconds, as this API shows it.
-// The native API can write any timestamp.
-const granularity = 1000
+// The native API can write any timestamp: see wire.WriteRequest.Milliseconds.
+const granularity = cell.Millisecond
 
 // errNoMutations begins with Bigtable's words, which programs look for.
 var errNoMutations = invalid("No mutations provided: a write needs at least one")
