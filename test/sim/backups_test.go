@@ -21,27 +21,18 @@ import (
 // TestTheVaultThroughSchedules has sums, drops of rows, backups and restores go
 // through the faults of TestSchedules.
 func TestTheVaultThroughSchedules(t *testing.T) {
-	first, given := someSeed()
-	count := max(1, budget()/4)
-	if given && *runs == 0 {
-		count = 1
-	}
-	var happened tally
-	t.Cleanup(func() { t.Logf("in %d schedules from seed %d:\n%v", count, first, &happened) })
-	for seed := first; seed < first+uint64(count); seed++ {
-		inParallel(t, fmt.Sprint(seed), func(t *testing.T) {
-			r := rand.New(rand.NewPCG(seed, 2))
-			simulate(t, someSetting(r, seed), func(tr *trial) {
-				v := tr.newVault(&happened)
-				stop := tr.inBackground(append(v.tasks(r), tr.traffic.Run)...)
-				tr.strike(r, &happened)
-				defer tr.inBackground(tr.giveUpDisksOf(unluckyStore(tr, nil)))()
-				tr.must(tr.traffic.AwaitService(tr.within(serviceLimit)))
-				stop()
-				v.settle()
-			})
+	withSeeds(t, budget()/4, func(t *testing.T, seed uint64, happened *tally) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		simulate(t, someSetting(r, seed), func(tr *trial) {
+			v := tr.newVault(happened)
+			stop := tr.inBackground(append(v.tasks(r), tr.traffic.Run)...)
+			tr.strike(r, happened)
+			defer tr.inBackground(tr.giveUpDisksOf(unluckyStore(tr, nil)))()
+			tr.must(tr.traffic.AwaitService(tr.within(serviceLimit)))
+			stop()
+			v.settle()
 		})
-	}
+	})
 }
 
 // TestTheVaultAtEveryStep is TestEveryStep for what can be done to the vault.
@@ -87,7 +78,7 @@ func TestTheVaultAtEveryStep(t *testing.T) {
 			}
 			var happened tally
 			t.Cleanup(func() { t.Logf("%d steps, %d blows:\n%v", len(points), len(blows), &happened) })
-			for _, a := range (protocol{name: c.name}).choose(points) {
+			for _, a := range (protocol{name: c.name}).choose(t, points) {
 				inParallel(t, a.String(), func(t *testing.T) {
 					perform(t, func(st *stage, run func(context.Context) error) {
 						happened.add(fmt.Sprint("came to the step and struck: ", st.deal(a, run)), 1)

@@ -202,18 +202,11 @@ type eraVersion struct {
 // TestErasUnderRandomChanges moves the clocks, changes rules and rearranges tablets, all at once.
 // No cell may go early or come back, and a column's versions stay in the order in which they were written.
 func TestErasUnderRandomChanges(t *testing.T) {
-	first, given := someSeed()
-	count := max(budget()/32, 1)
-	if given && *runs == 0 {
-		count = 1
-	}
-	for i := range count {
+	withSeeds(t, budget()/32, func(t *testing.T, seed uint64, _ *tally) {
 		s := calm()
-		s.seed = first + uint64(i)
-		inParallel(t, fmt.Sprint(s.seed), func(t *testing.T) {
-			simulate(t, s, func(tr *trial) { tr.newVersions().changeErasAtRandom(s.seed) })
-		})
-	}
+		s.seed = seed
+		simulate(t, s, func(tr *trial) { tr.newVersions().changeErasAtRandom(s.seed) })
+	})
 }
 
 func (v *versions) changeErasAtRandom(seed uint64) {

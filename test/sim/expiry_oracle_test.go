@@ -88,22 +88,12 @@ func TestExpiryUnderRandomClocksAndUpsets(t *testing.T) {
 func anyCluster(r *rand.Rand) setting { return pick(r, []setting{calm(), calm(), onOneMachine()}) }
 
 func underOracle(t *testing.T, count int, cluster func(*rand.Rand) setting, events func(*oracle) []func()) {
-	first, given := someSeed()
-	count = max(count, 1)
-	if given && *runs == 0 {
-		count = 1
-	}
-	var happened tally
-	t.Cleanup(func() { t.Logf("in %d schedules from seed %d:\n%v", count, first, &happened) })
-	for i := range count {
-		seed := first + uint64(i)
-		inParallel(t, fmt.Sprint(seed), func(t *testing.T) {
-			r := rand.New(rand.NewPCG(seed, 2))
-			s := cluster(r)
-			s.seed = seed
-			simulate(t, s, func(tr *trial) { newOracle(tr, r, &happened).run(events) })
-		})
-	}
+	withSeeds(t, count, func(t *testing.T, seed uint64, happened *tally) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		s := cluster(r)
+		s.seed = seed
+		simulate(t, s, func(tr *trial) { newOracle(tr, r, happened).run(events) })
+	})
 }
 
 func newOracle(tr *trial, r *rand.Rand, happened *tally) *oracle {

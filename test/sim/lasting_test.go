@@ -17,24 +17,17 @@ import (
 	"github.com/terntables/tern/test/sim/world"
 )
 
-// lastingSchedules is how many a plain run has. They have the first seeds, and -runs takes random ones.
+// lastingSchedules is how many a plain run has.
 const lastingSchedules = 16
 
 // TestLastingFaults has faults that last for minutes or for good, and so meet the timers that TestSchedules cannot. They befall
 // at most one master, one server and one storage node. The others are enough, so everything must work while the faults last.
 func TestLastingFaults(t *testing.T) {
-	first, given := someSeed()
-	count := max(*runs, 1)
-	if *runs == 0 && !given {
-		first, count = 1, lastingSchedules
-		if testing.Short() {
-			count /= slowdown
-		}
+	count := lastingSchedules
+	if hurried() {
+		count /= slowdown
 	}
-	for i := range count {
-		seed := first + uint64(i)
-		inParallel(t, fmt.Sprint(seed), func(t *testing.T) { runLastingSchedule(t, seed) })
-	}
+	withSeeds(t, runsOr(count), func(t *testing.T, seed uint64, _ *tally) { runLastingSchedule(t, seed) })
 }
 
 // lasting is a trial that knows which nodes its faults have touched.

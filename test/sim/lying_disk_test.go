@@ -144,21 +144,13 @@ func diskSnapshot(n *node, whole bool) (undo func()) {
 
 // inSomeLayouts runs a scenario with many seeds.
 func inSomeLayouts(t *testing.T, share int, scenario func(*stage, *rand.Rand)) {
-	first, given := someSeed()
-	count := max(budget()/share, len(layouts))
-	if given && *runs == 0 {
-		count = 1
-	}
-	for i := range count {
-		seed := first + uint64(i)
-		inParallel(t, fmt.Sprint(seed), func(t *testing.T) {
-			r, s, l := rand.New(rand.NewPCG(seed, 1)), calm(), layouts[seed%uint64(len(layouts))]
-			s.seed, s.Masters, s.Stores, s.domain = seed, 3, l.stores, l.domain
-			s.LogBytes = pick(r, []int64{0, 0, 256 << 10})
-			s.LostAfter = pick(r, []time.Duration{10 * time.Second, time.Hour})
-			simulateStage(t, s, func(st *stage) { scenario(st, r) })
-		})
-	}
+	withSeeds(t, max(budget()/share, len(layouts)), func(t *testing.T, seed uint64, _ *tally) {
+		r, s, l := rand.New(rand.NewPCG(seed, 1)), calm(), layouts[seed%uint64(len(layouts))]
+		s.seed, s.Masters, s.Stores, s.domain = seed, 3, l.stores, l.domain
+		s.LogBytes = pick(r, []int64{0, 0, 256 << 10})
+		s.LostAfter = pick(r, []time.Duration{10 * time.Second, time.Hour})
+		simulateStage(t, s, func(st *stage) { scenario(st, r) })
+	})
 }
 
 // writeThroughFaults returns with the writers at work and some faults under way, most of them on the second of the holders.

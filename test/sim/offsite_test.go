@@ -53,19 +53,7 @@ func offsiteFaults() (ofNodes, ofCopy []fault) {
 // restored from the bucket as it was when the point arrived, or as it is at the end. A loss at any step leaves one of those.
 func TestEveryOffsitePointRestores(t *testing.T) {
 	const trialsPerSchedule = 64
-	first, given := someSeed()
-	count := max(budget()/trialsPerSchedule, 1)
-	if *runs > 0 {
-		count = *runs
-	} else if given || hurried() {
-		count = 1
-	}
-	var happened tally
-	t.Cleanup(func() { t.Logf("in %d schedules from seed %d:\n%v", count, first, &happened) })
-	for i := range count {
-		seed := first + uint64(i)
-		inParallel(t, fmt.Sprint(seed), func(t *testing.T) { runOffsiteSchedule(t, seed, &happened) })
-	}
+	withSeeds(t, runsOr(budget()/trialsPerSchedule), runOffsiteSchedule)
 }
 
 func runOffsiteSchedule(t *testing.T, seed uint64, happened *tally) {

@@ -92,33 +92,21 @@ func (g *gauges) keepMoving(ctx context.Context) {
 }
 
 func TestReductionsAgreeWithScansThroughSchedules(t *testing.T) {
-	first, given := someSeed()
-	count := max(budget()/64, 4)
-	if *runs > 0 {
-		count = *runs
-	} else if given {
-		count = 1
-	}
-	var happened tally
-	t.Cleanup(func() { t.Logf("in %d schedules from seed %d:\n%v", count, first, &happened) })
-	for i := range count {
-		seed := first + uint64(i)
-		inParallel(t, fmt.Sprint(seed), func(t *testing.T) {
-			r := rand.New(rand.NewPCG(seed, 1))
-			s := someSetting(r, seed)
-			s.crowd, s.rate = calm().crowd, 20
-			simulate(t, s, func(tr *trial) {
-				families := []tern.Family{{Name: "brief", Rule: tern.Rule{MaxAge: 3 * time.Second}}, {Name: "kept", Rule: tern.Rule{MaxVersions: 2}}}
-				tr.must(tr.admin.CreateTable(tr.within(serviceLimit), tern.Schema{Name: gaugeTable, Families: families}, []byte("a1#28"), []byte("b2")))
-				of := func(prefix string) *gauges { return &gauges{tr, prefix, fork(r), &happened} }
-				tr.underLoad(func() {
-					defer tr.inBackground(of("a").keepComparing, of("b").keepComparing, of("a").keepMoving, of("b").keepMoving)()
-					tr.strike(r, &happened)
-				})
-				tr.eventually(serviceLimit, of("a").compare)
+	withSeeds(t, runsOr(max(budget()/64, 4)), func(t *testing.T, seed uint64, happened *tally) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		s := someSetting(r, seed)
+		s.crowd, s.rate = calm().crowd, 20
+		simulate(t, s, func(tr *trial) {
+			families := []tern.Family{{Name: "brief", Rule: tern.Rule{MaxAge: 3 * time.Second}}, {Name: "kept", Rule: tern.Rule{MaxVersions: 2}}}
+			tr.must(tr.admin.CreateTable(tr.within(serviceLimit), tern.Schema{Name: gaugeTable, Families: families}, []byte("a1#28"), []byte("b2")))
+			of := func(prefix string) *gauges { return &gauges{tr, prefix, fork(r), happened} }
+			tr.underLoad(func() {
+				defer tr.inBackground(of("a").keepComparing, of("b").keepComparing, of("a").keepMoving, of("b").keepMoving)()
+				tr.strike(r, happened)
 			})
+			tr.eventually(serviceLimit, of("a").compare)
 		})
-	}
+	})
 }
 
 func TestAReplacedServerAnswersNoReduction(t *testing.T) {

@@ -26,20 +26,9 @@ const faultsPerBudget = 22
 // TestSchedules runs a cramped cluster under traffic and chores through faults
 // that overlap, once for each of many seeds.
 func TestSchedules(t *testing.T) {
-	first, given := someSeed()
-	count := budget()
-	if *runs == 0 { // So that a new kind of fault makes no other rarer, and no pair or triple of others.
-		count = count * len(faults) * len(faults) * len(faults) / (faultsPerBudget * faultsPerBudget * faultsPerBudget)
-	}
-	if given && *runs == 0 {
-		count = 1
-	}
-	var happened tally
-	t.Cleanup(func() { t.Logf("in %d schedules from seed %d:\n%v", count, first, &happened) })
-	for i := range count {
-		seed := first + uint64(i)
-		inParallel(t, fmt.Sprint(seed), func(t *testing.T) { runSchedule(t, seed, false, &happened) })
-	}
+	// The cube is there so that a new kind of fault makes no other rarer, and no pair or triple of others.
+	count := budget() * len(faults) * len(faults) * len(faults) / (faultsPerBudget * faultsPerBudget * faultsPerBudget)
+	withSeeds(t, runsOr(count), func(t *testing.T, seed uint64, happened *tally) { runSchedule(t, seed, false, happened) })
 }
 
 // someSetting is a cramped cluster of any shape.

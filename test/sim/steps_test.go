@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strings"
@@ -202,10 +201,10 @@ func (a attack) essential(p protocol) bool {
 }
 
 // choose returns the essential attacks, and a random share of the others.
-func (p protocol) choose(points []point) (chosen []attack) {
-	_, repeating := someSeed()
+func (p protocol) choose(t *testing.T, points []point) (chosen []attack) {
+	_, repeating := namedSubtest(t)
 	share := budget() / len(protocols)
-	for _, i := range rand.Perm(len(points) * len(blows)) {
+	for _, i := range diceOf(t).Perm(len(points) * len(blows)) {
 		a := attack{blows[i%len(blows)], points[i/len(blows)]}
 		if repeating || a.essential(p) && *runs == 0 && !hurried() {
 			chosen = append(chosen, a)
@@ -213,14 +212,14 @@ func (p protocol) choose(points []point) (chosen []attack) {
 			chosen, share = append(chosen, a), share-1
 		}
 	}
-	return chosen
+	return ownShard(chosen)
 }
 
 // attacks is choose, but a recovery has two shares. Three quarters of its steps are the recovery workers'
 // everyday calls to their logs, which must not crowd out the steps that are its own.
-func (p protocol) attacks(points []point) []attack {
+func (p protocol) attacks(t *testing.T, points []point) []attack {
 	if p.name != "recovery" {
-		return p.choose(points)
+		return p.choose(t, points)
 	}
 	var everyday, own []point
 	for _, at := range points {
@@ -230,7 +229,7 @@ func (p protocol) attacks(points []point) []attack {
 			own = append(own, at)
 		}
 	}
-	return append(p.choose(own), p.choose(everyday)...)
+	return append(p.choose(t, own), p.choose(t, everyday)...)
 }
 
 // TestEveryStep deals blows at the steps of each protocol, each to a new cluster
@@ -246,7 +245,7 @@ func (p protocol) attackSteps(t *testing.T) {
 	points := p.rehearse(t)
 	var happened tally
 	t.Cleanup(func() { t.Logf("%d steps, %d blows:\n%v", len(points), len(blows), &happened) })
-	for _, a := range p.attacks(points) {
+	for _, a := range p.attacks(t, points) {
 		inParallel(t, a.String(), func(t *testing.T) {
 			// Runs differ a little, as in how many messages a file takes.
 			struck := false

@@ -5,17 +5,14 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/terntables/tern"
@@ -30,21 +27,14 @@ import (
 )
 
 var (
-	runs        = flag.Int("runs", 0, "how many schedules to run, and how many blows to deal; by default it depends on the cores")
-	fixedBudget = flag.Int("budget", 0, "the budget of random trials, in place of one by the cores; unlike -runs, it changes no seed and leaves out no fixed fault")
 	trace       = flag.Bool("trace", false, "put every message, etcd call and disk call into the diary, and print it even if all is well")
+	fingerprint = flag.Bool("fingerprint", false, "log a hash of what -trace would print")
 )
 
 // These are on the fake clock, and are the limits of `tern bench chaos`.
 const (
 	serviceLimit = time.Minute     // From the end of the faults until everything is served.
 	repairLimit  = 2 * time.Minute // From then until `tern check` passes.
-)
-
-const (
-	runsPerCore = 64
-	// The race detector makes a trial about this much dearer, and -short asks for as much less.
-	slowdown = 8
 )
 
 func TestMain(m *testing.M) {
@@ -58,21 +48,10 @@ func TestMain(m *testing.M) {
 	if racing() {
 		runtime.GOMAXPROCS(1)
 	}
+	if world.Seeded() {
+		_ = flag.Set("test.parallel", "1") // It runs one trial at a time.
+	}
 	os.Exit(m.Run())
-}
-
-// budget returns how many trials a test that has no end of them should run.
-func budget() int {
-	if *runs > 0 {
-		return *runs
-	}
-	if *fixedBudget > 0 {
-		return *fixedBudget
-	}
-	if hurried() {
-		return runsPerCore * runtime.GOMAXPROCS(0) / slowdown
-	}
-	return runsPerCore * runtime.GOMAXPROCS(0)
 }
 
 func hurried() bool { return testing.Short() || racing() }
@@ -90,38 +69,6 @@ func inParallel(parent *testing.T, name string, test func(*testing.T)) {
 		}
 		test(t)
 	})
-}
-
-// someSeed returns TERN_SEED if that is set.
-func someSeed() (seed uint64, given bool) {
-	if seed, err := strconv.ParseUint(os.Getenv("TERN_SEED"), 10, 64); err == nil {
-		return seed, true
-	}
-	return rand.Uint64N(1e12), false
-}
-
-// withSomeSeeds runs a trial for each share of the budget, and then requires that some things have happened in one or another.
-func withSomeSeeds(t *testing.T, share int, run func(t *testing.T, seed uint64, happened *tally), required ...string) {
-	first, given := someSeed()
-	count := max(budget()/share, 2)
-	if *runs > 0 {
-		count = *runs
-	} else if given {
-		count = 1
-	}
-	var happened tally
-	t.Cleanup(func() {
-		t.Logf("in %d schedules from seed %d:\n%v", count, first, &happened)
-		for _, what := range required {
-			if happened.counts[what] == 0 && !t.Failed() {
-				t.Errorf("no schedule had %s", what)
-			}
-		}
-	})
-	for i := range count {
-		seed := first + uint64(i)
-		inParallel(t, fmt.Sprint(seed), func(t *testing.T) { run(t, seed, &happened) })
-	}
 }
 
 // setting is what a trial is run in.
@@ -182,11 +129,14 @@ func simulate(t *testing.T, s setting, scenario func(*trial)) {
 		}
 		if t.Failed() || *trace {
 			t.Logf("the diary:\n%v", &d)
-			t.Logf("repeat with: TERN_SEED=%d go test ./test/sim -run '^%s$' -count 100 -failfast", s.seed, strings.ReplaceAll(t.Name(), "/", "$/^"))
+			t.Logf("repeat with: %s", repetition(t))
+		}
+		if *fingerprint {
+			t.Logf("fingerprint of %s: %x", t.Name(), seedFrom(&d))
 		}
 	}()
 	pprof.Do(t.Context(), pprof.Labels("test", t.Name(), "seed", fmt.Sprint(s.seed)), func(context.Context) {
-		synctest.Test(t, func(t *testing.T) {
+		world.Bubble(t, runtimeSeed(t, s), func(t *testing.T) {
 			d.began, record.Began = time.Now(), time.Now()
 			tr := &trial{cluster: startCluster(t, &d, s), setting: s, record: &record}
 			tr.open()
@@ -196,7 +146,7 @@ func simulate(t *testing.T, s setting, scenario func(*trial)) {
 }
 
 func (tr *trial) open() {
-	if *trace {
+	if *trace || *fingerprint {
 		tr.Intercept(func(s world.Step) world.Fate { tr.diary.add("  %v", s); return world.Proceed })
 	}
 	ctx := tr.within(serviceLimit)

@@ -3,6 +3,7 @@
 package testkit
 
 import (
+	"cmp"
 	"flag"
 	"math/rand/v2"
 	"os"
@@ -40,14 +41,19 @@ func Golden(t testing.TB, path string, current []byte) []byte {
 	return stored
 }
 
-// Seed returns TERN_SEED if that is set, or else any number, and logs how to get the same again.
-func Seed(t testing.TB) uint64 {
-	seed, err := strconv.ParseUint(os.Getenv("TERN_SEED"), 10, 64)
+// FirstSeed returns TERN_SEED, or 1 if that is not set. So no test draws a seed of its own, and ".ci/run search" varies them all.
+func FirstSeed() uint64 {
+	seed, err := strconv.ParseUint(cmp.Or(os.Getenv("TERN_SEED"), "1"), 10, 64)
 	if err != nil {
-		seed = rand.Uint64()
+		panic("TERN_SEED must be a whole number: " + err.Error())
 	}
-	t.Logf("repeat with TERN_SEED=%d", seed)
 	return seed
+}
+
+// Seed returns FirstSeed, and logs how to get the same again.
+func Seed(t testing.TB) uint64 {
+	t.Logf("repeat with TERN_SEED=%d", FirstSeed())
+	return FirstSeed()
 }
 
 // Rand returns random numbers from a Seed.
