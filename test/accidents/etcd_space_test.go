@@ -156,10 +156,10 @@ func TestBugMasterRestartedUnderEtcdsAlarmIsDeadForGood(t *testing.T) {
 }
 
 // A client that may alter one table, whose rules are as large as they may be, changes it again and again. That must not stop the
-// other tables. It takes a few minutes and 5 GB of disk.
+// other tables.
 func TestBugOneTablesAdminFillsEtcd(t *testing.T) {
 	testkit.Slow(t)
-	c := newCluster(t, setup{})
+	c := newCluster(t, setup{binary: testkit.ProgramWithSmallQuota(t)})
 	c.fill("t")
 	var rule tern.Rule
 	for i := range 63 {
@@ -179,7 +179,7 @@ func TestBugOneTablesAdminFillsEtcd(t *testing.T) {
 		c.serial++
 		c.must("creating a table", client.CreateTable(c.ctx, own))
 		changing.Go(func() {
-			for on := true; time.Since(began) < 200*time.Second && made.Load() < 15000; on = !on {
+			for on := true; time.Since(began) < 200*time.Second && made.Load() < 15000/testkit.QuotaDivisor; on = !on {
 				ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
 				err := client.AlterTable(ctx, own.Name, tern.SetProtected(on))
 				if cancel(); err != nil && strings.Contains(err.Error(), "space exceeded") {

@@ -6,12 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 const (
@@ -85,7 +85,7 @@ func (l *load) read(ctx context.Context) {
 	if len(acked) == 0 {
 		return
 	}
-	n := acked[rand.N(len(acked))]
+	n := acked[testkit.N(len(acked))]
 	ctx, cancel := context.WithTimeout(ctx, loadLimit)
 	defer cancel()
 	row, err := l.table.Get(ctx, []byte(rowKey(n)))

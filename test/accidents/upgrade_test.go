@@ -139,7 +139,7 @@ func upgradeOfAFleet(t *testing.T, commit string) {
 		csv.WriteString("key,timestamp,r:v\n")
 		for i := range count * hours {
 			at := c.began.Add(-time.Duration(i%hours) * time.Hour).UTC()
-			fmt.Fprintf(&csv, "device%04d#%d,%s,%d\n", firstDevice+i/hours, at.Unix(), at.Format(time.RFC3339), rand.Int64())
+			fmt.Fprintf(&csv, "device%04d#%d,%s,%d\n", firstDevice+i/hours, at.Unix(), at.Format(time.RFC3339), testkit.Dice.Int64())
 		}
 		path := filepath.Join(c.root, name+".csv")
 		testkit.Check(t, os.WriteFile(path, csv.Bytes(), 0o600))

@@ -40,17 +40,17 @@ func readCosts(path string) (costs, error) {
 }
 
 // of returns what a job took last time, or else a generous guess.
-func (all costs) of(j *job) cost {
+func (all costs) of(j *job) (c cost, recorded bool) {
 	if c, ok := all[j.name]; ok {
-		return c
+		return c, true
 	}
 	switch {
 	case j.step == "bugs":
-		return cost{120, 180, 4 << 10}
+		return cost{120, 180, 4 << 10}, false
 	case j.step == "accidents" || j.dir == e2e || j.dir == bench:
-		return cost{60, 45, 1 << 10}
+		return cost{60, 45, 1 << 10}, false
 	}
-	return cost{30, 30, 512}
+	return cost{30, 30, 512}, false
 }
 
 // update takes in the costs of the jobs that ran to their end, and drops those of jobs that no longer exist.

@@ -12,8 +12,6 @@ const (
 	build
 	// simulated jobs have a fake clock, and get only the time that nothing else wants.
 	simulated
-	// alone jobs run last, with nothing beside them.
-	alone
 )
 
 type outcome int
@@ -41,7 +39,11 @@ type job struct {
 	maySkip bool   // It exits with skipCode where the machine lacks something.
 	threads int    // Its GOMAXPROCS. Zero leaves it as many as its cores.
 
+	random bool // TERN_SEED varies it.
+	listed bool // It is a line of seedsFile.
+
 	expected cost
+	recorded bool // Otherwise expected is a guess.
 	ownCores bool // It is charged a whole set, whatever it uses.
 
 	outcome outcome

@@ -7,10 +7,8 @@ const (
 	burstiness  = 1.75
 	leastCharge = 0.25
 	// Jobs that give way are started up to this many times the cores, so that none idles when some of them wait.
-	overbooking = 1.25
-	// A simulation that takes more CPU seconds than this gets a thread for each core, lest it end last.
-	wideSimulation = 200
-	memoryMargin   = 1.25
+	overbooking  = 1.25
+	memoryMargin = 1.25
 )
 
 // A machine keeps account of what the running jobs are expected to use.
@@ -66,15 +64,12 @@ func (m *machine) admit(j *job) (place, bool) {
 			m.reserved = p.pool
 		}
 	case simulated:
-		// Most have one trial, which keeps one core busy.
-		p.pool, p.load, p.threads = m.simulated, min(max(j.expected.cores(), 1), fewThreads), fewThreads
-		if j.expected.cpu > wideSimulation && j.threads == 0 {
-			p.threads = 0
-		}
-	case build, alone:
+		// On the seeded runtime each keeps one core busy, and so do most on the stock one.
+		p.pool, p.load, p.threads = m.simulated, 1, fewThreads
+	case build:
 		p.pool, p.load = m.builds, min(max(j.expected.cores(), 1), fewThreads)
 	}
-	if !p.pool.fits(p.load) || m.jobs > 0 && (m.usedMiB+p.memory > m.memory || j.class == alone) {
+	if !p.pool.fits(p.load) || m.jobs > 0 && m.usedMiB+p.memory > m.memory {
 		return place{}, false
 	}
 	m.account(p, 1)

@@ -2,7 +2,7 @@
 //
 // plan.go turns the steps into jobs, with one for each test. queue.go starts the longest
 // first, as far as machine.go has cores and memory for what costs.go expects of them.
-// process.go runs a job, and report.go tells how it went.
+// process.go runs a job, and report.go tells how it went. search.go repeats the random tests with new seeds.
 package main
 
 import (
@@ -17,12 +17,16 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // fullTrials is the simulation's budget of random trials, whatever the machine.
-const fullTrials = 2048
+const fullTrials = 512
+
+// With -quick, a test is left out if it took more seconds, or more CPU seconds, than these.
+const quickSeconds, quickCPU = 15, 6
 
 type options struct {
 	steps     []string
@@ -33,6 +37,14 @@ type options struct {
 	count     int
 	list      bool
 	record    bool
+	quick     bool
+	stock     bool // The simulation runs on Go's own runtime.
+	sample    int  // One in so many tests of clusters runs under the race detector.
+
+	search   bool
+	rounds   int
+	duration time.Duration
+	seed     uint64 // Of a round of a search. Otherwise it is zero.
 }
 
 // buildEarlier, with a commit, is the hidden command by which a job builds an earlier program.
@@ -50,7 +62,7 @@ func main() {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(2)
 	}
-	if err := run(o); err != nil {
+	if err := start(o); err != nil {
 		if !errors.Is(err, errFailed) {
 			fmt.Fprintln(os.Stderr, err)
 		}
@@ -62,7 +74,7 @@ func parse(args []string) (options, error) {
 	o := options{cores: allowedCores()}
 	flags := flag.NewFlagSet(".ci/run", flag.ExitOnError)
 	flags.Usage = func() {
-		fmt.Fprintf(os.Stderr, "Usage: .ci/run [FLAG...] [STEP...]\nThe steps, by default all: %s\n", strings.Join(allSteps, " "))
+		fmt.Fprintf(os.Stderr, "Usage: .ci/run [search] [FLAG...] [STEP...]\nThe steps, by default all: %s\n", strings.Join(allSteps, " "))
 		flags.PrintDefaults()
 	}
 	flags.Func("run", "only the tests whose name, such as \"race test/e2e TestChaos\", matches this `regexp`", func(s string) (err error) {
@@ -82,15 +94,30 @@ func parse(args []string) (options, error) {
 	flags.IntVar(&o.count, "count", 1, "run each test so many times")
 	flags.BoolVar(&o.list, "list", false, "print the names of the tests, and run none")
 	flags.BoolVar(&o.record, "record", false, "write what each test took to "+costsFile)
+	flags.BoolVar(&o.quick, "quick", false, "leave out the slower tests, and most of the simulation's trials")
+	flags.BoolVar(&o.stock, "stock", false, "run the simulation on Go's own runtime, where a seed does not repeat its run")
+	flags.IntVar(&o.sample, "sample", defaultSample, "run one in so many tests of whole clusters under the race detector")
+	flags.IntVar(&o.rounds, "rounds", 2, "search with so many new seeds")
+	flags.DurationVar(&o.duration, "for", 0, "search for so long, in place of -rounds")
 	for _ = flags.Parse(args); flags.NArg() > 0; _ = flags.Parse(flags.Args()[1:]) { // It exits on an error.
 		step := flags.Arg(0)
+		if step == "search" {
+			o.search = true
+			continue
+		}
 		if !slices.Contains(allSteps, step) {
 			return o, fmt.Errorf("there is no step %q, only: %s", step, strings.Join(allSteps, " "))
 		}
 		o.steps = append(o.steps, step)
 	}
-	if o.trials < 1 || o.count < 1 || *gib < 0 {
-		return o, errors.New("-trials, -count and -memory must be positive")
+	if min(o.trials, o.count, o.sample, o.rounds) < 1 || *gib < 0 || o.duration < 0 {
+		return o, errors.New("-trials, -count, -sample, -rounds, -for and -memory must be positive")
+	}
+	if o.record && (o.quick || o.search) {
+		return o, errors.New("-record needs a run without -quick or search")
+	}
+	if len(o.steps) == 0 && o.search {
+		o.steps = []string{"test", "race"}
 	}
 	if len(o.steps) == 0 {
 		o.steps = allSteps
@@ -102,24 +129,52 @@ func parse(args []string) (options, error) {
 }
 
 func (o options) selects(j *job) bool {
+	switch {
+	case o.search && !j.random, j.step == "race" && !j.listed && !o.inSample(j), o.quick && !j.isQuick():
+		return false
+	}
 	return slices.Contains(o.steps, j.step) && (o.run == nil || o.run.MatchString(j.name)) && (o.skip == nil || !o.skip.MatchString(j.name))
 }
 
-func run(o options) error {
+// isQuick takes a test that has no record for quick. So are those that -quick gives a small budget.
+func (j *job) isQuick() bool {
+	return !j.recorded || j.dir == simulation && shards[j.test] > 0 ||
+		j.expected.cpu <= quickCPU && (j.class == simulated || j.expected.seconds <= quickSeconds)
+}
+
+func start(o options) error {
 	// With a handler here, tests get the default action for SIGINT even if this process inherited it as ignored.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
+	if o.search && !o.list {
+		return search(ctx, o)
+	}
+	if o.quick && !o.stock { // A first look should work with any Go.
+		if _, err := output("go", "run", "./"+simulation+"/overlay"); err != nil {
+			fmt.Println("The simulation will run on the stock runtime.", err)
+			o.stock = true
+		}
+	}
+	_, err := run(ctx, o)
+	return err
+}
+
+func run(ctx context.Context, o options) ([]*job, error) {
 	work, err := os.MkdirTemp("", "ci") // Short, since the path of a Unix socket inside it has a limit.
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { _ = os.RemoveAll(work) }()
 	if err := os.Chmod(work, 0o755); err != nil { // Some tests run a program as another user.
-		return err
+		return nil, err
 	}
-	jobs, all, err := plan(o, work)
+	costs, err := readCosts(costsFile)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	jobs, all, err := plan(o, work, costs)
+	if err != nil {
+		return nil, err
 	}
 	if o.list {
 		for _, j := range jobs {
@@ -127,18 +182,11 @@ func run(o options) error {
 				fmt.Println(j.name)
 			}
 		}
-		return nil
-	}
-	costs, err := readCosts(costsFile)
-	if err != nil {
-		return err
-	}
-	for _, j := range jobs {
-		j.expected = costs.of(j)
+		return nil, nil
 	}
 	logs, err := os.MkdirTemp("", "tern-ci-logs-")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	r := newReport(os.Stdout, jobs, logs)
 	r.printf("%d jobs on %d cores and %d GiB. Their output is in %s", len(jobs), len(o.cores), o.memory>>10, logs)
@@ -146,5 +194,8 @@ func run(o options) error {
 	if o.record {
 		err = costs.update(jobs, all).write(costsFile)
 	}
-	return errors.Join(err, r.summarize())
+	if o.search {
+		r.jobs = withoutUnfinished(jobs)
+	}
+	return jobs, errors.Join(err, r.summarize())
 }

@@ -31,6 +31,7 @@ type goTest struct {
 	slow  bool
 	// fakeClock says that it uses synctest, itself or through the functions of its package's test files.
 	fakeClock bool
+	random    bool // In the same way, it uses a seed of testkit.
 }
 
 // testName is go test's rule.
@@ -93,8 +94,14 @@ func readPackage(dir string, files []string) (goPackage, error) {
 		}
 	}
 	fake := mentions.reaching("synctest", map[string]bool{})
+	random := map[string]bool{}
+	for _, name := range []string{"FirstSeed", "Seed", "Rand", "Dice", "N"} {
+		if pkg.uses[name] {
+			mentions.reaching(name, random)
+		}
+	}
 	for i, t := range pkg.tests {
-		pkg.tests[i].fakeClock = fake[t.name]
+		pkg.tests[i].fakeClock, pkg.tests[i].random = fake[t.name], random[t.name]
 	}
 	return pkg, nil
 }

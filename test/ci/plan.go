@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -38,7 +39,7 @@ type planner struct {
 }
 
 // plan returns the jobs that the options select, each after those that it needs, and the names of all that there are.
-func plan(o options, work string) (jobs []*job, all []string, err error) {
+func plan(o options, work string, known costs) (jobs []*job, all []string, err error) {
 	p := planner{o, work, map[string]*job{}}
 	packages, err := listPackages()
 	if err != nil {
@@ -48,17 +49,25 @@ func plan(o options, work string) (jobs []*job, all []string, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	candidates := slices.Concat(p.checks(), planted)
+	listed, err := p.listedSeeds(packages)
+	if err != nil {
+		return nil, nil, err
+	}
+	candidates := slices.Concat(p.checks(), planted, listed)
 	for _, pkg := range packages {
 		for _, t := range pkg.tests {
 			for _, step := range stepsOf(pkg, t) {
-				candidates = append(candidates, p.test(step, pkg, t))
+				if j := p.test(step, pkg, t); pkg.dir == simulation {
+					candidates = append(candidates, p.budgeted(j)...)
+				} else {
+					candidates = append(candidates, j)
+				}
 			}
 		}
 	}
 	for _, j := range candidates {
 		all = append(all, j.name)
-		if o.selects(j) {
+		if j.expected, j.recorded = known.of(j); o.selects(j) {
 			jobs = withNeeds(jobs, j)
 			for range o.count - 1 {
 				again := *j
@@ -69,7 +78,8 @@ func plan(o options, work string) (jobs []*job, all []string, err error) {
 	if len(jobs) == 0 {
 		return nil, nil, errors.New("no test matches")
 	}
-	for name := range p.prepared {
+	for name, j := range p.prepared {
+		j.expected, j.recorded = known.of(j)
 		all = append(all, name)
 	}
 	for _, link := range jobs { // One command compiles just the packages that are linked, and what they share only once.
@@ -107,10 +117,14 @@ func stepsOf(pkg goPackage, t goTest) []string {
 func (p planner) test(step string, pkg goPackage, t goTest) *job {
 	race := step == "race"
 	link, program := p.link(pkg.dir, race)
+	if pkg.dir == simulation {
+		link, program = p.linkSimulation(race)
+	}
 	j := &job{
 		name: step + " " + pkg.dir + " " + t.name, step: step, needs: []*job{link}, dir: pkg.dir, test: t.name, ownCores: t.calls["OwnCores"],
-		argv: []string{program, "-test.v", "-test.paniconexit0", "-test.run=^" + t.name + "$"},
-		env:  []string{"TERN_SLOW=1"},
+		argv:   []string{program, "-test.v", "-test.paniconexit0", "-test.run=^" + strings.ReplaceAll(regexp.QuoteMeta(t.name), "/", "$/^") + "$"},
+		random: t.random || pkg.dir == simulation,
+		env:    []string{"TERN_SLOW=1"},
 	}
 	if race {
 		j.env = []string{"TERN_SLOW="}
@@ -125,9 +139,9 @@ func (p planner) test(step string, pkg goPackage, t goTest) *job {
 	}
 	if pkg.dir == simulation {
 		j.class = simulated
-		if !race {
-			j.argv = append(j.argv, fmt.Sprint("-budget=", p.trials))
-		}
+	}
+	if p.seed != 0 {
+		j.env = append(j.env, fmt.Sprint("TERN_SEED=", p.seed))
 	}
 	if pkg.uses["Program"] {
 		tern, path := p.program(race)
@@ -166,6 +180,8 @@ func (p planner) checks() []*job {
 	}
 	tern, _ := p.program(false) // After it, most of what the others would each compile is in Go's cache.
 	static := check("build", build, tern)
+	compat := check("compat", timed, p.task("install_compat", tern))
+	compat.ownCores = true // Google's suites give some calls only 100 ms.
 	return append([]*job{
 		check("format", build),
 		static,
@@ -175,7 +191,7 @@ func (p planner) checks() []*job {
 		check("scripts", build),
 		check("browser", timed, tern, p.task("install_browser")),
 		check("outside", build, tern),
-		check("compat", alone, p.task("install_compat", tern)),
+		compat,
 	}, p.installs(p.task("release", static))...)
 }
 
@@ -210,7 +226,7 @@ func (p planner) mutants() (jobs []*job, err error) {
 		return nil, err
 	}
 	names, err := output(program, "-list")
-	link, _ := p.link(simulation, false)
+	link, _ := p.linkSimulation(false)
 	for name := range strings.Lines(string(names)) {
 		name = strings.TrimSpace(name)
 		jobs = append(jobs, &job{name: "mutants " + name, step: "mutants", class: simulated, needs: []*job{link}, argv: []string{program, name}})

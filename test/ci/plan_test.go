@@ -12,7 +12,7 @@ import (
 func TestEveryTestRunsInFullWithoutTheRaceDetector(t *testing.T) {
 	t.Chdir("../..")
 	steps := slices.DeleteFunc(slices.Clone(allSteps), func(step string) bool { return step == "mutants" }) // To plan those takes a build.
-	jobs, _, err := plan(options{steps: steps, trials: fullTrials, count: 1}, t.TempDir())
+	jobs, _, err := plan(options{steps: steps, trials: fullTrials, count: 1, sample: defaultSample}, t.TempDir(), nil)
 	testkit.Check(t, err)
 	inFull := map[string]bool{}
 	for _, j := range jobs {

@@ -91,10 +91,5 @@ func inOrder(jobs []*job) []*job {
 			urgency[need] = max(urgency[need], urgency[j])
 		}
 	}
-	for _, j := range jobs {
-		if j.class == alone {
-			urgency[j] = -1
-		}
-	}
 	return slices.SortedStableFunc(slices.Values(jobs), func(a, b *job) int { return cmp.Compare(urgency[b], urgency[a]) })
 }

@@ -99,13 +99,6 @@ func TestJobsTooLargeForTheMachineRunOneAtATime(t *testing.T) {
 	testkit.Equal(t, "outcomes", [2]outcome{a.outcome, b.outcome}, [2]outcome{passed, passed})
 }
 
-func TestAJobThatNeedsQuietRunsLastAndAlone(t *testing.T) {
-	quiet, link := &job{name: "quiet", class: alone, expected: cost{100, 1, 0}}, &job{name: "link", class: build, expected: cost{5, 5, 0}}
-	test := &job{name: "test", class: simulated, needs: []*job{link}, expected: cost{5, 5, 0}}
-	testkit.Equal(t, "jobs that shared", len(pretend(t, "0-31", 1, quiet, link, test)), 0)
-	testkit.Equal(t, "its start", quiet.began.Sub(link.began), 10*time.Second)
-}
-
 func TestAFailureStopsOnlyWhatNeedsIt(t *testing.T) {
 	compile := &job{name: "bad compile", step: prepare}
 	link := &job{name: "link", step: prepare, needs: []*job{compile}}

@@ -114,7 +114,13 @@ func repetition(j *job) string {
 	if j.step == prepare {
 		return strings.Join(j.argv, " ")
 	}
-	return fmt.Sprintf(".ci/run %s -run '^%s$'", j.step, strings.ReplaceAll(regexp.QuoteMeta(j.name), "'", "."))
+	seed := ""
+	for _, setting := range j.env {
+		if strings.HasPrefix(setting, "TERN_SEED=") && !j.listed {
+			seed = setting + " "
+		}
+	}
+	return fmt.Sprintf("%s.ci/run %s -run '^%s$'", seed, j.step, strings.ReplaceAll(regexp.QuoteMeta(j.name), "'", "."))
 }
 
 // routine lines of go test -v say nothing of a failure.

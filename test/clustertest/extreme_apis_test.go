@@ -23,6 +23,7 @@ import (
 
 	"github.com/terntables/tern/internal/app/httpapi"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
@@ -65,7 +66,7 @@ func extremeScalar(random *rand.Rand, f protoreflect.FieldDescriptor) protorefle
 
 func TestNoExtremeBigtableCallEndsANode(t *testing.T) {
 	t.Parallel()
-	random := fixedRand(t)
+	random := testkit.Rand(t)
 	paths, samples := gatewaySamples(t)
 	for i, path := range paths {
 		t.Run(path[strings.LastIndex(path, "/")+1:], func(t *testing.T) {
@@ -98,7 +99,7 @@ func (trueClock) Cutoff(age time.Duration) int64 { return time.Now().Add(-age).U
 // The paths and parameters come from the OpenAPI file.
 func TestNoExtremeHTTPRequestEndsANode(t *testing.T) {
 	t.Parallel()
-	r, random, mux := startWithTarget(t), fixedRand(t), http.NewServeMux()
+	r, random, mux := startWithTarget(t), testkit.Rand(t), http.NewServeMux()
 	native := client.New(r.pool, r.Seeds())
 	httpapi.Mount(r.ctx, mux, func(*http.Request) (*client.Client, error) { return native, nil }, trueClock{}, metrics.NewCalls(prometheus.NewRegistry(), "http"))
 	send := func(method, target, body string) *httptest.ResponseRecorder {

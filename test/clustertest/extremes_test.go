@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -76,14 +75,6 @@ var extremeNumbers = []int64{0, 1, 2, 3, 7, 12, -1, -2, math.MinInt64, math.MaxI
 
 // None of these is an address, so no request can make a node dial.
 var extremeTexts = []string{"", "target", "target", "other", "b", "f", "*", "../..", "\x00\xff", strings.Repeat("long", 300)}
-
-// fixedRand gives the same numbers in every run, unless TERN_SEED names others.
-func fixedRand(t *testing.T) *rand.Rand {
-	if os.Getenv("TERN_SEED") != "" {
-		return testkit.Rand(t)
-	}
-	return rand.New(rand.NewPCG(1, 0))
-}
 
 func oneOf[T any](random *rand.Rand, list []T) T { return list[random.IntN(len(list))] }
 
@@ -183,7 +174,7 @@ func TestNoExtremeRequestEndsANode(t *testing.T) {
 		_, store, _ := r.allSamples()
 		return []string{server: r.Servers[0].Addr, r.Masters[0].Addr, store.Addr}
 	}
-	first, seeds := startWithTarget(t), fixedRand(t)
+	first, seeds := startWithTarget(t), testkit.Rand(t)
 	answeredBy := map[string][]int{}
 	for node, addr := range nodesOf(first) {
 		methods, err := rpc.Methods.Call(first.ctx, first.pool, addr, &rpc.None{})

@@ -1,9 +1,9 @@
 package clustertest_test
 
 import (
-	"math/rand/v2"
 	"testing"
 
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/block/blocktest"
 	"github.com/terntables/tern/internal/model/cell"
@@ -23,7 +23,7 @@ func TestBugAnOwnerStoresCellsThatARelayHasDamaged(t *testing.T) {
 		r.must(err)
 		now := first.Reading
 		terms := late.ShareValidity{BootID: now.BootID, AssignmentEpoch: now.AssignmentEpoch, Wanted: now.Elapsed}
-		terms.Name = late.Name{ID: rand.Uint64(), Until: now.Elapsed + late.RelayWindow}
+		terms.Name = late.Name{ID: testkit.Dice.Uint64(), Until: now.Elapsed + late.RelayWindow}
 		put := cell.Cell{Row: key(1), Family: []byte("f"), Qualifier: []byte("q"), Timestamp: 1000, Value: []byte("v"), Kind: cell.Put}
 		var summer wire.Summer
 		summer.Add(block.Span{Block: blocktest.Block([]cell.Cell{put}), To: 1})

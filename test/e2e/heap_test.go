@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"regexp"
 	"runtime/debug"
 	"slices"
@@ -18,6 +17,7 @@ import (
 
 	api "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // heapVariant is a way to fill a server's memtables.
@@ -37,7 +37,7 @@ func readingKey(device, n int) []byte {
 
 func readingValue() []byte {
 	value := make([]byte, 80)
-	encoding.LittleEndian.PutUint64(value, rand.Uint64())
+	encoding.LittleEndian.PutUint64(value, testkit.Dice.Uint64())
 	return value
 }
 
@@ -51,7 +51,7 @@ var heapVariants = map[string]heapVariant{
 	"five columns and text keys": {200, 200_000, 1000, func(batch *api.Batch, device, n int) {
 		row := fmt.Appendf(deviceKey(device), "/fleet/europe/reading/%d", n)
 		for column := range 5 {
-			batch.Put(row, "f", fmt.Append(nil, "column", column), 1000, fmt.Appendf(nil, `{"v":%d}`, rand.Uint32()))
+			batch.Put(row, "f", fmt.Append(nil, "column", column), 1000, fmt.Appendf(nil, `{"v":%d}`, testkit.Dice.Uint32()))
 		}
 	}},
 	"overwrites": {200, 1_000_000, 1000, func(batch *api.Batch, device, _ int) { putReading(batch, device, 0) }},

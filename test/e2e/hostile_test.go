@@ -5,7 +5,6 @@ import (
 	"context"
 	bytesof "encoding/binary"
 	"hash/crc32"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // This file has clients that send and never read, by docs/formats/protocol.md and by HTTP/2.
@@ -40,7 +40,7 @@ func (c *crowd) add(n int, addr string, message []byte) {
 }
 
 func (c *crowd) visit(addr string, message []byte) {
-	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second+rand.N(4*time.Second))
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second+testkit.N(4*time.Second))
 	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
@@ -57,7 +57,7 @@ func (c *crowd) visit(addr string, message []byte) {
 
 func (c *crowd) pause(most time.Duration) bool {
 	select {
-	case <-time.After(rand.N(most)):
+	case <-time.After(testkit.N(most)):
 		return true
 	case <-c.ctx.Done():
 		return false

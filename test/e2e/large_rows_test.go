@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,7 +38,7 @@ func TestBugGatewayReadsOfLargeCellsAreNotBounded(t *testing.T) {
 				return
 			}
 			defer func() { _ = conn.Close() }()
-			rows := &bigtablepb.RowSet{RowKeys: [][]byte{siegeKey(rand.IntN(cells))}}
+			rows := &bigtablepb.RowSet{RowKeys: [][]byte{siegeKey(testkit.Dice.IntN(cells))}}
 			stream, err := bigtablepb.NewBigtableClient(conn).ReadRows(ctx, &bigtablepb.ReadRowsRequest{TableName: siegedTable, Rows: rows})
 			for err == nil {
 				if _, err = stream.Recv(); err == nil {

@@ -128,15 +128,15 @@ func etcdQuotaFamilies() (changes []schema.Change) {
 	return changes
 }
 
-// The admin of one table alters it again and again for at most nine minutes. Afterwards the cluster must still work for
-// everybody else. When it fails, this test needs 5 GB of disk.
+// The admin of one table alters it again and again, by more than etcd's quota. Afterwards the cluster must still work for
+// everybody else.
 func TestBugEtcdQuotaFilledByOneTablesAdmin(t *testing.T) {
 	testkit.Slow(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 13*time.Minute)
 	defer cancel()
 	r := &rig{TB: t, ctx: ctx}
 	var err error
-	r.Cluster, err = local.Start(ctx, local.Options{Binary: binary(t), Dir: t.TempDir(), Secure: true, Servers: 1})
+	r.Cluster, err = local.Start(ctx, local.Options{Binary: testkit.ProgramWithSmallQuota(t), Dir: t.TempDir(), Secure: true, Servers: 1})
 	r.must(err)
 	t.Cleanup(r.finish)
 	r.client, err = r.Connect(ctx)
@@ -148,9 +148,9 @@ func TestBugEtcdQuotaFilledByOneTablesAdmin(t *testing.T) {
 	pool, master := r.poolOf(r.token("team", api.Grants{Admin: []string{"theirs"}})), r.node("master-1")
 	_, err = wire.CreateTable.Call(ctx, pool, master.Addr, &wire.CreateTableRequest{Name: "theirs", Families: etcdQuotaFamilies()})
 	r.must(err)
-	for n, began := 1, time.Now(); n <= 9000 && time.Since(began) < 9*time.Minute; n++ {
+	for n, began := 1, time.Now(); n <= 9000/testkit.QuotaDivisor && time.Since(began) < 9*time.Minute; n++ {
 		_, err := wire.AlterTable.Call(ctx, pool, master.Addr, &wire.AlterTableRequest{Name: "theirs"}) // It changes nothing.
-		if full := err != nil && strings.Contains(err.Error(), "space exceeded"); full || n%1000 == 0 {
+		if full := err != nil && strings.Contains(err.Error(), "space exceeded"); full || n%100 == 0 {
 			t.Logf("alteration %d, after %v: %v", n, time.Since(began).Round(time.Second), err)
 			if full {
 				break

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +20,7 @@ import (
 	api "github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
 )
 
@@ -80,9 +80,9 @@ func TestLimitsThatComeAndGoApplyNoRefusedWriteAndLoseNoOther(t *testing.T) {
 	defer stop()
 	for way, write := range ways {
 		writers.Go(func() {
-			for n := 0; backoff.Sleep(writing, rand.N(60*time.Millisecond)) == nil; n++ {
+			for n := 0; backoff.Sleep(writing, testkit.N(60*time.Millisecond)) == nil; n++ {
 				row := fmt.Sprint(n%10, " ", way, " ", n)
-				ctx, cancel := context.WithTimeout(r.ctx, rand.N(time.Second))
+				ctx, cancel := context.WithTimeout(r.ctx, testkit.N(time.Second))
 				err := write(ctx, []byte(row))
 				if cancel(); err != nil && !errors.Is(err, api.ErrRefused) {
 					continue

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"os"
 	"regexp"
 	"slices"
@@ -434,7 +433,7 @@ func TestBugReadsOfLargeCellsAreNotBounded(t *testing.T) {
 		must(t, err)
 		// These callers send and never read, which is the case that docs/using/limits.md gives a figure for.
 		return func(ctx context.Context) {
-			request := &wire.ReadRequest{Table: table.ID, Ranges: keys.Set{keys.Single(siegeKey(rand.IntN(cells)))}}
+			request := &wire.ReadRequest{Table: table.ID, Ranges: keys.Set{keys.Single(siegeKey(testkit.Dice.IntN(cells)))}}
 			call, err := wire.Read.Open(ctx, pool, server.Addr, request)
 			if _ = backoff.Sleep(ctx, 10*time.Second); err == nil {
 				call.Close()

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -107,7 +106,7 @@ func bugHalfAlteredTry(t *testing.T, ctx context.Context, cluster *clustertest.C
 	if wire != nil && way != "nothing goes wrong" {
 		wire.arm(name, func(record registry.Table) bool { return record.Altering }, 0, strike)
 	} else {
-		time.AfterFunc(rand.N(2*time.Millisecond), strike)
+		time.AfterFunc(testkit.N(2*time.Millisecond), strike)
 	}
 	err = client.AlterTable(hasty, name, five)
 	if wire != nil && wire.armed.Load() != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -41,7 +40,7 @@ func TestBugDroppedTableStillServes(t *testing.T) {
 		must(t, table.Put(ctx, []byte("old"), "f", nil, []byte("v")))
 
 		// Some drops are interrupted just as they have begun, and the rest at a random moment after that.
-		sure, delay := try%10 == 0, rand.N(1500*time.Microsecond)
+		sure, delay := try%10 == 0, testkit.N(1500*time.Microsecond)
 		if sure {
 			delay = 0
 		}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/cluster/replay"
 	"github.com/terntables/tern/internal/master/monitor"
@@ -81,7 +82,7 @@ func (m *madeUp) status(context.Context) (*wire.Status, error) {
 	for _, server := range m.servers {
 		s.Servers = append(s.Servers, wire.ServerStatus{Name: server.Name, Addr: server.Addr, Load: wire.Load{
 			Tablets: m.tablets / madeUpServers, WritesPerS: 3333 + 100*rand.NormFloat64(), ReadsPerS: 8 + rand.NormFloat64(),
-			StoredBytes: 1500e9, BufferBytes: rand.Int64N(1 << 30), LogBytes: rand.Int64N(1 << 30), DebtBytes: rand.Int64N(1 << 28), MostFiles: 9,
+			StoredBytes: 1500e9, BufferBytes: testkit.Dice.Int64N(1 << 30), LogBytes: testkit.Dice.Int64N(1 << 30), DebtBytes: testkit.Dice.Int64N(1 << 28), MostFiles: 9,
 		}})
 	}
 	for i := range madeUpStores {

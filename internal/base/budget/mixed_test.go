@@ -2,11 +2,12 @@ package budget
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // Callers take room in every way, and give up at any moment. A deadlock would end the test too.
@@ -19,11 +20,11 @@ func TestNoMixOfCallersLeaksRoom(t *testing.T) {
 			callers.Go(func() {
 				for range 200 {
 					c := &Caller{Evict: func() {}}
-					c.Known.Store(rand.N(2) == 0)
-					ctx, cancel := context.WithTimeout(t.Context(), time.Duration(rand.N(100))*10*time.Millisecond)
-					take := ways[rand.N(len(ways))]
-					for n := rand.N(5); n >= 0 && take(ctx, c, 1<<rand.N(7)) == nil; n-- {
-						time.Sleep(time.Duration(rand.N(3)) * 10 * time.Millisecond)
+					c.Known.Store(testkit.N(2) == 0)
+					ctx, cancel := context.WithTimeout(t.Context(), time.Duration(testkit.N(100))*10*time.Millisecond)
+					take := ways[testkit.N(len(ways))]
+					for n := testkit.N(5); n >= 0 && take(ctx, c, 1<<testkit.N(7)) == nil; n-- {
+						time.Sleep(time.Duration(testkit.N(3)) * 10 * time.Millisecond)
 					}
 					cancel()
 					b.Release(c)

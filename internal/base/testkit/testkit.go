@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"strconv"
+	"sync"
 	"testing"
 )
 
@@ -58,6 +59,23 @@ func Seed(t testing.TB) uint64 {
 
 // Rand returns random numbers from a Seed.
 func Rand(t testing.TB) *rand.Rand { return rand.New(rand.NewPCG(Seed(t), 0)) }
+
+// Dice takes the place of math/rand's own functions, which draw a new seed. It is safe for concurrent use.
+var Dice = rand.New(&lockedSource{source: rand.NewPCG(FirstSeed(), 1)})
+
+// N is rand.N, by Dice.
+func N[Int ~int | ~int64](n Int) Int { return Int(Dice.Int64N(int64(n))) }
+
+type lockedSource struct {
+	mu     sync.Mutex
+	source rand.Source
+}
+
+func (s *lockedSource) Uint64() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.source.Uint64()
+}
 
 // OwnCores marks a test whose limits hold only if nothing keeps it from its cores. It does nothing itself:
 // .ci/run finds it in the test's own body, and runs no other test with a real clock on the same cores.

@@ -170,7 +170,7 @@ func BenchmarkRoute(b *testing.B) {
 			}
 			rows := make([][]byte, batch*batches)
 			for i := range rows {
-				rows[i] = key(rand.Uint64N(uint64(tablets*devicesEach)), rand.Uint64())
+				rows[i] = key(testkit.Dice.Uint64N(uint64(tablets*devicesEach)), testkit.Dice.Uint64())
 			}
 			run := func(b *testing.B, route func(rows [][]byte)) {
 				for i := 0; b.Loop(); i = (i + 1) % batches {

@@ -204,7 +204,7 @@ func (f *funeral) hold(trouble func(ctx context.Context, die func()) error) {
 			task := w.Join(f.plan, index)
 			defer task.Leave()
 			_ = task.Replay(ctx, func(error) {}, func(editSets []EditSet, last bool) (err error) {
-				time.Sleep(rand.N(time.Millisecond)) // Saves overtake each other, if they can.
+				time.Sleep(testkit.N(time.Millisecond)) // Saves overtake each other, if they can.
 				if p := w.Progress(); last && ctx.Err() == nil && (len(p) != 1 || p[0].Done != segments || p[0].Segments != segments || p[0].Tablets == 0) {
 					f.t.Errorf("at the end of the log, the progress is %+v", p)
 				}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/lsm/mergeiter"
 	"github.com/terntables/tern/internal/lsm/sstable"
 	"github.com/terntables/tern/internal/model/block"
@@ -196,7 +197,7 @@ func TestReadingsOfManyTabletsTake40BytesAndTheBudgetKnows(t *testing.T) {
 func TestPackingIsLeftOutWhereItWouldNotPay(t *testing.T) {
 	noise := func(size int) []byte {
 		value := make([]byte, size)
-		_, _ = rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032d", rand.Int()))).Read(value)
+		_, _ = rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032d", testkit.Dice.Int()))).Read(value)
 		return value
 	}
 	for name, write := range map[string]func(w *writer, i int){

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"reflect"
 	"strings"
@@ -332,7 +331,7 @@ func TestALargeRestoreCanBeStoppedAndRepeated(t *testing.T) {
 	for i := range 1000 {
 		noise := make([]byte, 1000)
 		for j := range noise {
-			noise[j] = 'a' + byte(rand.IntN(26))
+			noise[j] = 'a' + byte(testkit.Dice.IntN(26))
 		}
 		saved.Values[fmt.Sprint(keyspace.TablesPrefix, i)] = string(noise)
 	}

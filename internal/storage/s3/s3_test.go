@@ -181,8 +181,8 @@ func BenchmarkReadsFromAFarStore(b *testing.B) {
 	}
 	var requests atomic.Int64
 	server.Set(func(w http.ResponseWriter, r *http.Request, pass func(http.ResponseWriter)) {
-		delay := 20*time.Millisecond + rand.N(20*time.Millisecond)
-		if requests.Add(1); rand.N(50) == 0 {
+		delay := 20*time.Millisecond + testkit.N(20*time.Millisecond)
+		if requests.Add(1); testkit.N(50) == 0 {
 			delay += 500 * time.Millisecond
 		}
 		s3test.Slow(delay)(w, r, pass)

@@ -207,7 +207,7 @@ func storedBlock(rows int) []byte {
 	for i := range uint64(rows) {
 		var value []byte
 		for field := range uint64(10) {
-			value = binary.LittleEndian.AppendUint64(value, i*field+rand.Uint64N(1<<(2*field)))
+			value = binary.LittleEndian.AppendUint64(value, i*field+testkit.Dice.Uint64N(1<<(2*field)))
 		}
 		b.Add(&cell.Cell{Row: binary.BigEndian.AppendUint64(make([]byte, 8), i*20_000), Value: value, Timestamp: int64(i * 20e6), Kind: cell.Put})
 	}

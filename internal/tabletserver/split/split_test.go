@@ -3,11 +3,11 @@ package split
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/keys"
 )
 
@@ -41,15 +41,15 @@ func TestLoadIsDividedWhereKeysAllowIt(t *testing.T) {
 		key     func(n int) string
 		busiest float64
 	}{
-		"random keys":    {func(int) string { return fmt.Sprint(rand.Uint64()) }, 0.3},
-		"many devices":   {func(n int) string { return fmt.Sprintf("%04d#%09d", rand.IntN(1000), n) }, 0.3},
-		"three devices":  {func(n int) string { return fmt.Sprintf("%04d#%09d", rand.IntN(3), n) }, 0.4},
-		"rising devices": {func(n int) string { return fmt.Sprintf("%05d#%09d", rand.IntN(1000+n/100), n) }, 0.5},
+		"random keys":    {func(int) string { return fmt.Sprint(testkit.Dice.Uint64()) }, 0.3},
+		"many devices":   {func(n int) string { return fmt.Sprintf("%04d#%09d", testkit.Dice.IntN(1000), n) }, 0.3},
+		"three devices":  {func(n int) string { return fmt.Sprintf("%04d#%09d", testkit.Dice.IntN(3), n) }, 0.4},
+		"rising devices": {func(n int) string { return fmt.Sprintf("%05d#%09d", testkit.Dice.IntN(1000+n/100), n) }, 0.5},
 		"a hot row among others": {func(int) string {
-			if rand.IntN(2) == 0 {
+			if testkit.Dice.IntN(2) == 0 {
 				return "5"
 			}
-			return fmt.Sprint(rand.Uint32() % 1000)
+			return fmt.Sprint(testkit.Dice.Uint32() % 1000)
 		}, 0.7},
 	} {
 		cuts, _, busiest := decide(8, c.key)
@@ -65,7 +65,7 @@ func TestNoCutWhereItCannotHelp(t *testing.T) {
 		want obstacle
 	}{
 		"one row":      {func(int) string { return "counter" }, hotRow},
-		"rising keys":  {func(n int) string { return fmt.Sprintf("%09d", n+rand.IntN(50)) }, movingEdge},
+		"rising keys":  {func(n int) string { return fmt.Sprintf("%09d", n+testkit.Dice.IntN(50)) }, movingEdge},
 		"falling keys": {func(n int) string { return fmt.Sprintf("%09d", 1_000_000-n) }, movingEdge},
 	} {
 		if cuts, why, _ := decide(8, c.key); len(cuts) > 0 || why != c.want {
@@ -81,7 +81,7 @@ func untilCut(t *testing.T, m *Meter, prefix string) (took time.Duration) {
 		if took > time.Minute {
 			t.Fatalf("no cuts for %q", prefix)
 		}
-		m.Wrote(perPeriod, perPeriod, func() []byte { return fmt.Appendf(nil, "%s%09d", prefix, rand.IntN(1e9)) })
+		m.Wrote(perPeriod, perPeriod, func() []byte { return fmt.Appendf(nil, "%s%09d", prefix, testkit.Dice.IntN(1e9)) })
 		m.EndPeriod(Period)
 		m.Watch(keys.Range{}, piece)
 	}

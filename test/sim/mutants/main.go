@@ -20,12 +20,13 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// schedulesToTry is as many as the tests run on 32 cores. The vault gets a quarter, and its
+	// schedulesToTry is far more than any bug needs. The vault gets a quarter, and its
 	// rarest bug shows in about one of 15. The run ends at the first failure.
 	schedulesToTry = 2048
 	// controlSchedules are enough to show that schedules do not fail by themselves.
@@ -33,12 +34,14 @@ const (
 	// coresPerMutant is about as many as a build keeps busy, and building takes most of the time.
 	coresPerMutant = 4
 	controlName    = "none"
+	// unoptimizedTests shortens the build. It applies to package sim alone.
+	unoptimizedTests = "-gcflags=-N -l"
 	// hangLimit is long, since .ci/run gives a simulation only the time that nothing else wants.
 	hangLimit = "1h"
 )
 
 // complaint is the first thing that a failed test says.
-var complaint = regexp.MustCompile(`--- FAIL: .*\n\s+\w+_test\.go:\d+: (.{1,120})`)
+var complaint = regexp.MustCompile(`--- FAIL: (\S+).*\n\s+\w+_test\.go:\d+: (.{1,120})`)
 
 func main() {
 	if slices.Equal(os.Args[1:], []string{"-list"}) {
@@ -78,14 +81,26 @@ func main() {
 	}
 }
 
+// seededRuntime returns the path of its overlay. On that runtime, a bug is caught by the same trial every time.
+var seededRuntime = sync.OnceValues(func() (string, error) {
+	generate := exec.Command("go", "run", "./test/sim/overlay")
+	generate.Stderr = os.Stderr
+	path, err := generate.Output()
+	return strings.TrimSpace(string(path)), err
+})
+
 // control requires that the tests pass when there is no bug to catch.
 func control() error {
+	overlay, err := seededRuntime()
+	if err != nil {
+		return err
+	}
 	var tests []string
 	for _, m := range mutants {
 		tests = append(tests, m.caughtBy...)
 	}
 	pattern := "^(" + strings.Join(tests, "|") + ")$"
-	run := exec.Command("go", "test", "./test/sim", "-run", pattern, "-failfast", "-timeout", hangLimit, "-runs", fmt.Sprint(controlSchedules))
+	run := exec.Command("go", "test", "-overlay", overlay, "./test/sim", "-run", pattern, "-failfast", "-timeout", hangLimit, "-runs", fmt.Sprint(controlSchedules))
 	if out, err := run.CombinedOutput(); err != nil {
 		return fmt.Errorf("the tests fail with no bug planted: %w\n%s", err, out)
 	}
@@ -112,7 +127,7 @@ func (m mutant) try(report *strings.Builder) (err error) {
 		if said == nil {
 			return fmt.Errorf("%s failed, but not by a check: %w\n%s", test, err, out)
 		}
-		fmt.Fprintf(report, "  caught by %s: %s\n", test, said[1])
+		fmt.Fprintf(report, "  caught by %s: %s\n", said[1], said[2])
 	}
 	return nil
 }
@@ -136,11 +151,21 @@ func (m mutant) build(folder string) (string, error) {
 		return "", err
 	}
 	planted, overlay, tests := filepath.Join(folder, "planted.go"), filepath.Join(folder, "overlay.json"), filepath.Join(folder, "sim.test")
-	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{m.file: planted}})
+	var files struct{ Replace map[string]string }
+	seeded, err := seededRuntime()
+	if err != nil {
+		return "", err
+	}
+	replacements, err := os.ReadFile(seeded)
+	if err = errors.Join(err, json.Unmarshal(replacements, &files)); err != nil {
+		return "", err
+	}
+	files.Replace[m.file] = planted
+	replacements, err = json.Marshal(files)
 	if err := errors.Join(err, os.WriteFile(planted, source, 0o600), os.WriteFile(overlay, replacements, 0o600)); err != nil {
 		return "", err
 	}
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", overlay, "-o", tests, "./test/sim").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", unoptimizedTests, "-overlay", overlay, "-o", tests, "./test/sim").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("it does not build: %w\n%s", err, out)
 	}
 	return tests, nil

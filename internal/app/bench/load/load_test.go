@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/terntables/tern/internal/app/bench/fleet"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // model is a Store in memory.
@@ -102,7 +102,7 @@ func TestScansAreRightWhileBatchesLandOutOfOrder(t *testing.T) {
 			if rows > BatchRows {
 				t.Errorf("a batch has %d rows", rows)
 			}
-			time.Sleep(rand.N(80 * time.Millisecond))
+			time.Sleep(testkit.N(80 * time.Millisecond))
 			return true
 		}
 		var group errgroup.Group
