@@ -10,7 +10,7 @@ const (
 	timed class = iota
 	// build jobs give way to the timed ones. Others wait for them.
 	build
-	// simulated jobs have a fake clock, and get only the time that nothing else wants.
+	// simulated jobs have a fake clock or none, and get only the time that nothing else wants.
 	simulated
 )
 

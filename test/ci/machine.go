@@ -1,10 +1,12 @@
 package main
 
+import "cmp"
+
 const (
 	// setSize is how many cores a timed job may use. One that floods its server can then starve only its own set.
 	setSize = 8
 	// A timed job is charged more than its average, since it comes in bursts, and something even if it only waits.
-	burstiness  = 1.75
+	burstiness  = 1.6
 	leastCharge = 0.25
 	// Jobs that give way are started up to this many times the cores, so that none idles when some of them wait.
 	overbooking  = 1.25
@@ -65,7 +67,7 @@ func (m *machine) admit(j *job) (place, bool) {
 		}
 	case simulated:
 		// On the seeded runtime each keeps one core busy, and so do most on the stock one.
-		p.pool, p.load, p.threads = m.simulated, 1, fewThreads
+		p.pool, p.load, p.threads = m.simulated, 1, cmp.Or(j.threads, fewThreads)
 	case build:
 		p.pool, p.load = m.builds, min(max(j.expected.cores(), 1), fewThreads)
 	}

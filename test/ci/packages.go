@@ -31,8 +31,12 @@ type goTest struct {
 	slow  bool
 	// fakeClock says that it uses synctest, itself or through the functions of its package's test files.
 	fakeClock bool
+	clockless bool // It has no use for the real clock, so it loses nothing by waiting for a core.
 	random    bool // In the same way, it uses a seed of testkit.
 }
+
+// computing has the packages whose code has no deadlines of its own.
+var computing = []string{"internal/lsm/", "internal/model/", "internal/storage/storefmt", "internal/tabletserver/backpressure"}
 
 // testName is go test's rule.
 var testName = regexp.MustCompile(`^(Test|Fuzz)($|\P{Ll})`)
@@ -100,7 +104,13 @@ func readPackage(dir string, files []string) (goPackage, error) {
 			mentions.reaching(name, random)
 		}
 	}
+	timing := map[string]bool{}
+	for _, name := range []string{"Sleep", "After", "AfterFunc", "Since", "WithTimeout", "WithDeadline", "NewTimer", "Tick"} {
+		mentions.reaching(name, timing)
+	}
+	computes := slices.ContainsFunc(computing, func(prefix string) bool { return strings.HasPrefix(dir, prefix) })
 	for i, t := range pkg.tests {
+		pkg.tests[i].clockless = slices.Contains(mentions["synctest"], t.name) || computes && !timing[t.name]
 		pkg.tests[i].fakeClock, pkg.tests[i].random = fake[t.name], random[t.name]
 	}
 	return pkg, nil

@@ -137,7 +137,7 @@ func (p planner) test(step string, pkg goPackage, t goTest) *job {
 			j.threads = 1
 		}
 	}
-	if pkg.dir == simulation {
+	if pkg.dir == simulation || t.clockless && !j.ownCores && !pkg.uses["Program"] {
 		j.class = simulated
 	}
 	if p.seed != 0 {

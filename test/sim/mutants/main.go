@@ -100,7 +100,8 @@ func control() error {
 		tests = append(tests, m.caughtBy...)
 	}
 	pattern := "^(" + strings.Join(tests, "|") + ")$"
-	run := exec.Command("go", "test", "-overlay", overlay, "./test/sim", "-run", pattern, "-failfast", "-timeout", hangLimit, "-runs", fmt.Sprint(controlSchedules))
+	run := exec.Command("go", "test", "-overlay", overlay, "./test/sim", "-run", pattern,
+		"-failfast", "-timeout", hangLimit, "-runs", fmt.Sprint(controlSchedules))
 	if out, err := run.CombinedOutput(); err != nil {
 		return fmt.Errorf("the tests fail with no bug planted: %w\n%s", err, out)
 	}
@@ -165,7 +166,8 @@ func (m mutant) build(folder string) (string, error) {
 	if err := errors.Join(err, os.WriteFile(planted, source, 0o600), os.WriteFile(overlay, replacements, 0o600)); err != nil {
 		return "", err
 	}
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", unoptimizedTests, "-overlay", overlay, "-o", tests, "./test/sim").CombinedOutput(); err != nil {
+	compile := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", unoptimizedTests, "-overlay", overlay, "-o", tests, "./test/sim")
+	if out, err := compile.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("it does not build: %w\n%s", err, out)
 	}
 	return tests, nil

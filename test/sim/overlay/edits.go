@@ -20,7 +20,10 @@ var edits = []edit{
 	{"runtime/debug.go", 1, "return int(numCPUStartup)", "return seededProcs"},
 
 	// The goroutines of a bubble take turns.
-	{"runtime/synctest.go", 1, "\tgp.bubble = bubble\n\tdefer func() {", "gp.bubble = bubble\nseededBegin(gp)\ndefer func() {\nseeded.bubble, seeded.turn = nil, 0"},
+	{
+		"runtime/synctest.go", 1, "\tgp.bubble = bubble\n\tdefer func() {",
+		"gp.bubble = bubble\nseededBegin(gp)\ndefer func() {\nseeded.bubble, seeded.turn = nil, 0",
+	},
 	{"runtime/proc.go", 1, "func runqput(pp *p, gp *g, next bool) {", "@\nif seededHold(gp) { return }"},
 	{"runtime/proc.go", 1, "func park_m(gp *g) {", "@\nyields := seededYields(gp)\nif yields { seeded.turn.set(getg()) }"},
 	{"runtime/proc.go", 1, "execute(gp, true) // Schedule it back", "if yields { seeded.turn.set(gp) }\n@"},
