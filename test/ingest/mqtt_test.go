@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/terntables/tern/internal/app/local"
@@ -17,9 +18,12 @@ func newWriteOnlyRig(t *testing.T) (r *rig, flags string) {
 	return r, " --token-file token"
 }
 
-// commandFor is command with other flags for the topics.
+// commandFor is command with other flags for the topics, and perhaps for the key.
 func (m *mqttBroker) commandFor(flags string) string {
-	return "ingest mqtt readings --key {device}#{time} --broker tcp://" + m.addr + " " + flags
+	if !strings.Contains(flags, "--key") {
+		flags += " --key {device}#{time}"
+	}
+	return "ingest mqtt readings --broker tcp://" + m.addr + " " + flags
 }
 
 // B222 and B288.
@@ -76,6 +80,8 @@ func TestAWriterGetsTheTableOfSessionsAndNoMore(t *testing.T) {
 	} {
 		r.tern("%s", command+token).exits(1, "is without")
 	}
+	r.tern("table drop-rows %s --prefix trail/%s", sessions, token).exits(0)
+	r.tern("table drop-rows readings --prefix truck%s", token).exits(1, "is without")
 }
 
 // The message has the bytes and the packet ID of one on the trail.

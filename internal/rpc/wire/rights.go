@@ -88,11 +88,21 @@ func NeedOf(method string, request any) Need {
 		}
 		return Need{Right: access.Admin, Table: request.(*AlterTableRequest).Name}
 	case string(DropRows), string(CancelDrops):
-		return Need{Right: access.Admin, Table: request.(*DropRowsRequest).Name}
-	case string(CanProtect), string(DropTable), string(DropTicket), string(Flush), string(Compact):
+		return toDropRows(request.(*DropRowsRequest).Name)
+	case string(DropTicket):
+		return toDropRows(request.(*TableName).Name)
+	case string(CanProtect), string(DropTable), string(Flush), string(Compact):
 		return Need{Right: access.Admin, Table: request.(*TableName).Name}
 	case string(Split), string(Move), string(Merge):
 		return Need{Right: access.Admin, Table: request.(*TabletRequest).Name}
 	}
 	return Need{Right: access.Admin, Table: access.All}
+}
+
+// toDropRows lets an MQTT bridge make room in its table of sessions, whose rows it could also delete one by one.
+func toDropRows(table string) Need {
+	if strings.HasSuffix(table, access.SessionsSuffix) {
+		return Need{Right: access.ReadWrite, Table: table}
+	}
+	return Need{Right: access.Admin, Table: table}
 }

@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/gateway/bridge"
 )
 
 func TestAnAnswerToAnEarlierPingProvesNothing(t *testing.T) {
@@ -35,5 +37,34 @@ func TestAnAnswerToAnEarlierPingProvesNothing(t *testing.T) {
 		testkit.Equal(t, "whether a live connection answers", c.Answers(t.Context()), true)
 		silent.Store(true)
 		testkit.Equal(t, "whether a silent one does", c.Answers(t.Context()), false)
+	})
+}
+
+// The second stamp is drawn five minutes into the connection. A message with it spends the first, and the one from before the connection.
+func TestAStampIsSpentByAMessageWithTheCurrentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, broker := net.Pipe()
+		defer func() { _ = near.Close() }()
+		c, s := &conn{Conn: near, stamps: new(stamps)}, &Source{Options: Options{Filters: []string{"fleet/+"}}}
+		go func() {
+			s.subscribe(c)
+			s.keepStamping(t.Context(), c)
+		}()
+		subscribed := func() bridge.Stamp {
+			packet, err := packets.ReadPacket(broker)
+			testkit.Check(t, err)
+			return bridge.Stamp(*packet.Content.(*packets.Subscribe).Properties.SubscriptionIdentifier)
+		}
+		spends := func(stamp bridge.Stamp) string {
+			var d bridge.Delivery
+			c.stamps.describe(stamp, &d)
+			return fmt.Sprint(d.Spends)
+		}
+		const inherited bridge.Stamp = maxStamp + 1
+		began, first, second := time.Now(), subscribed(), subscribed()
+		testkit.Equal(t, "the time between stamps", time.Since(began), stampEvery)
+		testkit.Equal(t, "what a backlog spends", spends(inherited)+spends(first), "[][]")
+		testkit.Equal(t, "what the current stamp spends", spends(second), fmt.Sprint([]bridge.Stamp{inherited, first}))
+		testkit.Equal(t, "what its next message spends", spends(second), "[]")
 	})
 }
