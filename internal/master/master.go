@@ -325,7 +325,7 @@ func (m *master) stand(ctx context.Context) error {
 		return err
 	}
 	l := &leader{master: m, resign: resign, began: time.Now(), Term: &lead.Term{
-		Ctx: ctx, Registry: m.Registry, AsLeader: term, Catalog: m.catalog, Files: m.files, Pool: m.Pool, Log: m.Log,
+		Ctx: ctx, Registry: m.Registry, AsLeader: term, Catalog: m.catalog, Files: m.files, Pool: m.Pool, Addr: m.Addr, Log: m.Log,
 	}}
 	l.settingsTurn, l.drainTurn, l.removalTurn = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	if err := l.readSettings(ctx); err != nil {

@@ -56,6 +56,9 @@ func NewGatewayPool(network Network) *Pool {
 	return p
 }
 
+// Sibling returns a new pool on the same network.
+func (p *Pool) Sibling() *Pool { return NewPool(p.network) }
+
 // Close closes the idle connections, and the others as their calls end.
 func (p *Pool) Close() {
 	p.mu.Lock()

@@ -6,17 +6,16 @@ The fix of B415 left it.
 
 ## Cause
 
-A table of letters that somebody made without an age limit is swept by the bridge, which has to find the letters.
+A table of letters that somebody made without an age limit was swept by the bridge, which had to find the letters.
 
 ## Fix
 
-None. The bridge could keep the letters' keys in memory, but not across a restart. To leave the value out would lose a reading that only seems expired, as by a wrong `--time-unit`.
-To refuse to start would stop every bridge that was set up as the manual of 0.1.0 says, over data that is kept as its table's rule asks.
+A bridge exits if its letters would outlast the readings, and names the command that mends it. The sweep is deleted. [The entry](../1111-letters-may-not-outlast-readings.md) has the options.
 
 ## Test
 
-`ingest.TestBugABridgeThatMayNotReadLeavesExpiredReadingsInLetters`, which is expected to fail.
+`ingest.TestBugABridgeExitsIfItsLettersWouldOutlastTheReadings`.
 
 ## Cost
 
-None.
+One `tern table alter` for a bridge that was set up as the manual of 0.1.0 says. Each bridge reads one more definition every 2 s.

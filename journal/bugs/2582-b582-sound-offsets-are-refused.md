@@ -10,19 +10,16 @@ The check that fixed B425 allowed neither for superseded readings nor for letter
 
 ## Fix
 
-A cell that newer versions have pushed out counts neither for nor against the offset. A bad message's letter counts for it, since its key names the message's place and content.
-To let superseded messages count for it would bring B425 back: a new topic's last 100 may be superseded, and an earlier one not. So if they prove nothing, the whole partition up to the offset is compared, column by column.
-A failure of the broker that may pass makes the bridge join its group again.
+The first fix let a bad message's letter count for the offset, which caused a loss (B608), and compared whole partitions, which caused a stall (B609).
+There is no cheap proof: superseded, bad and expired messages leave the table as it would be had they never been written.
 
-**Most of that is undone, and the bug is open.** The letter's evidence caused a loss (B608), and the whole comparison a stall (B609). It stays fixed for an offset with at most 1,000 messages before it, and for a broker's failure.
-A longer partition has no cheap proof: superseded, bad and expired messages leave the table as it would be had they never been written.
+So the comparison is deleted, now that [offsets are kept with the table](../1110-kafka-offsets-are-kept-with-the-table.md). An offset that names the topic's ID is taken over with no comparison.
+An offset that names none always needs `--trust-offsets` once, which is a step of the upgrade from 0.1.0.
 
 ## Test
 
-`ingest.TestBugOnlyStoredCellsProveAnOffset` ends in the expected failure. These show what is fixed:
-`ingest.TestBugAnOffsetCountsThoughItsMessagesAreSupersededOrBad` and `kafka.TestBugABrokersFailureSaysNothingAgainstAnOffset`.
+`ingest.TestBugAnUpgradeTakesOverTheOffsetsInKafkaOnce` and `kafka.TestWhereABridgeBeginsInSpecialCases`.
 
 ## Cost
 
-A short partition is read once more at the first start.
-`--trust-offsets` is still needed for a long one, if the table has another value at a message's very time, or if a letter that is needed is gone.
+That flag, for those who upgrade straight from 0.1.0.

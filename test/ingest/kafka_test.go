@@ -8,14 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/gateway/bridge/kafka"
 )
@@ -32,13 +30,6 @@ func (k *kafkaBroker) committed(group string) (sum int) {
 	offsets, _ := kadm.NewClient(k.client).FetchOffsets(k.Context(), group)
 	offsets.Each(func(o kadm.OffsetResponse) { sum += max(int(o.At), 0) })
 	return sum
-}
-
-// inherit commits an offset as 0.1.0 did, and returns the command of a bridge that finds it.
-func (k *kafkaBroker) inherit(group string, offset int64) (command string) {
-	old := kadm.Offsets{"fleet": {0: {Topic: "fleet", At: offset, LeaderEpoch: -1, Metadata: "tern-8d1f6c0e-52b7-4a39-9c11-07e5b2a4d6f3"}}}
-	k.until("the offset is committed", func() bool { return kadm.NewClient(k.client).CommitAllOffsets(k.Context(), group, old) == nil })
-	return k.command() + " --timeout 2m --group " + group
 }
 
 func (k *kafkaBroker) remakeTopic() {
@@ -112,7 +103,7 @@ func TestBugACompressedBacklogIsInflatedALittleAtATime(t *testing.T) {
 	before := heap()
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	from, err := kafka.Open(ctx, kafka.Options{Brokers: []string{broker.addr}, Topics: []string{"fleet"}, Group: "g", Log: slog.New(slog.DiscardHandler)})
+	from, err := kafka.Open(ctx, kafka.Options{Brokers: []string{broker.addr}, Topics: []string{"fleet"}, Log: slog.New(slog.DiscardHandler)})
 	testkit.Check(t, err)
 	defer from.Close()
 	next := map[int32]int64{}
@@ -193,103 +184,4 @@ func TestBugToSkipALargeBatchSkipsNothingElse(t *testing.T) {
 	past := kadm.Offsets{"fleet": {0: {Topic: "fleet", At: before + 1, LeaderEpoch: -1}}}
 	kafka.until("the group is moved", func() bool { return kadm.NewClient(kafka.client).CommitAllOffsets(t.Context(), "g", past) == nil })
 	r.bridge("%s", command).until("it is past the batch", func() bool { return r.having("last") == 1 })
-}
-
-// B425. The offsets are as 0.1.0 commits them, with its member ID for metadata.
-func TestBugAnOffsetThatNamesNoTopicCountsOnlyIfTheTableBearsItOut(t *testing.T) {
-	t.Parallel()
-	kafka, r := startKafka(t, kafkaOptions{}), newSmallRig(t)
-	inherit := kafka.inherit
-	r.send(kafka.publish, "a", 3, "draft")
-	r.send(kafka.publish, "a", 3, "a")
-	r.tern("%s", inherit("earlier", 2)).exits(1, "it lacks the message", "--trust-offsets", "a new --group")
-	r.tern("%s", inherit("longer", 7)).exits(1, "the partition ends at 6")
-	b := r.bridge("%s", inherit("new", 0))
-	b.until("all is written", func() bool { return r.having("a") == 3 })
-	b.stop()
-
-	r.send(kafka.publish, "b", 1, "b")
-	goesOn := func(command string) {
-		b := r.bridge("%s", command)
-		b.until("it writes", func() bool { return b.written() > 0 })
-		b.stop("Wrote 1 message.")
-	}
-	goesOn(inherit("upgraded", 6))
-	r.tern("delete readings a0" + nineInKey).exits(0)
-	command := inherit("deleted", 6)
-	r.tern("%s", command).exits(1, "it lacks the message at fleet/0/000000000003")
-	goesOn(command + " --trust-offsets")
-	testkit.Equal(t, "the rows that were not deleted", r.having("a"), 2)
-}
-
-// B582. The table keeps each device's latest state. The puts stand for another partition's messages.
-func TestBugAnOffsetCountsThoughItsMessagesAreSupersededOrBad(t *testing.T) {
-	t.Parallel()
-	kafka, r := startKafka(t, kafkaOptions{}), newRig(t, local.Options{Servers: 1})
-	r.tern("table create readings r:versions=1").exits(0)
-	const later = "2027-01-08T10:00:00Z"
-	inherit := func(offset int64) string {
-		return strings.Replace(kafka.inherit(rand.Text(), offset), "#{time}", " --time time", 1)
-	}
-	messages := []message{{"a", []byte("ping")}, {"a", fmt.Appendf(nil, `{"device":"a","time":%q,"rare":1}`, nine)}}
-	for i := range 150 {
-		messages = append(messages, reading("a", nine, i))
-	}
-	testkit.Check(t, kafka.publish(t.Context(), append(messages, reading("new", nine, 1))...))
-	refuses := func(offset int64, why string) { r.tern("%s", inherit(offset)).exits(1, why) }
-	goesOn := func(offset int64) {
-		b := r.bridge("%s", inherit(offset))
-		b.until("it writes", func() bool { return b.written() > 0 })
-		b.stop()
-	}
-	refuses(1, "fleet/0/000000000000 is bad, and has no dead letter")
-	r.tern("put readings a r:v=newer --timestamp %s", later).exits(0)
-	refuses(152, "it lacks the message at fleet/0/000000000001") // The last 100 are superseded, and prove nothing.
-	r.tern("put readings a r:rare=newer --timestamp %s", later).exits(0)
-	refuses(152, "has no dead letter")
-	goesOn(0)
-	goesOn(1)
-	goesOn(152)
-}
-
-// B608, B609 and B582. The table lacks the first message, as it would that of a topic which was made again.
-func TestBugOnlyStoredCellsProveAnOffset(t *testing.T) {
-	t.Parallel()
-	kafka, r := startKafka(t, kafkaOptions{}), newRig(t, local.Options{Servers: 1})
-	r.tern("table create readings r:(versions=1)or(age=175200h)").exits(0)
-	r.tern("put readings a r:v=newer --timestamp 2027-01-08T10:00:00Z").exits(0)
-	inherit := func(offset int) string {
-		return strings.Replace(kafka.inherit(rand.Text(), int64(offset)), "#{time}", " --time time", 1)
-	}
-	messages := []message{reading("first", nine, 1)}
-	add := func(times int, m message) (offset int) {
-		messages = append(messages, slices.Repeat([]message{m}, times)...)
-		return len(messages)
-	}
-	superseded := reading("a", nine, 1)
-	afterExpired := add(100, reading("old", "2001-01-08T09:00:00Z", 1))
-	add(99, superseded)
-	afterLetter := add(1, message{"a", []byte("ping")})
-	afterRepeat := add(1, reading("b", nine, 1))
-	end := add(1000, superseded)
-	testkit.Check(t, kafka.publish(t.Context(), messages...))
-	writeFrom := func(offset int) {
-		b := r.bridge("%s --trust-offsets", inherit(offset))
-		b.until("all is written", func() bool { return b.written() >= end-offset-101 })
-		b.stop()
-	}
-	writeFrom(1)
-	r.tern("%s", inherit(afterExpired)).exits(1, "--trust-offsets")
-	for _, offset := range []int{afterLetter, afterRepeat} {
-		r.tern("%s", inherit(offset)).exits(1, "it lacks the message at fleet/0/000000000000")
-	}
-	r.tern("%s", inherit(end)).exits(1, "the last 100 messages prove nothing", "--trust-offsets")
-
-	writeFrom(0)
-	r.send(kafka.publish, "new", 1, "new")
-	p := r.tern("%s", inherit(end))
-	eventually(t, "it writes or refuses", func() bool { return p.says("prove nothing") || r.having("new") == 1 })
-	if r.having("new") == 0 {
-		testkit.KnownBug(t, 582)("the bridge refuses a sound offset: %s", p.output())
-	}
 }

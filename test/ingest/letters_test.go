@@ -78,22 +78,6 @@ func TestBugABridgeMakesNoColumnBesideAnImportsInAnotherCase(t *testing.T) {
 	contains(t, r.cells(), "speed=1", "speed=3")
 }
 
-// B483.
-func TestBugLettersFollowAnAgeLimitThatWasShorterThanTheirs(t *testing.T) {
-	t.Parallel()
-	mosquitto, r := startMosquitto(t, "", ""), newRig(t, local.Options{Servers: 1})
-	r.tern("table create readings r:age=1d").exits(0)
-	r.tern("table create readings-dead-letters message:age=2d").exits(0)
-	b := r.bridge("%s", mosquitto.command())
-	r.tern("table alter readings --set r:age=30d").exits(0)
-	follows := func() bool {
-		letters, err := r.client.DescribeTable(t.Context(), deadLetters)
-		return err == nil && letters.Families[0].Rule.MaxAge == 30*24*time.Hour
-	}
-	b.until("the bridge has seen the change", func() bool { return follows() || strings.Count(b.output(), "do not expire as") > 1 })
-	testkit.Equal(t, "whether the letters last 30 days", follows(), true)
-}
-
 // B484.
 func TestBugAnOutageAtTheFirstMessageDoesNotEndTheCheckOfCase(t *testing.T) {
 	t.Parallel()

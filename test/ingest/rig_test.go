@@ -159,7 +159,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB, o local.Options) *rig {
-	o.Binary, o.Dir = cmp.Or(os.Getenv("TERN_NODE_BINARY"), testkit.Program(t)), cmp.Or(o.Dir, t.TempDir())
+	o.Binary, o.Dir = cmp.Or(o.Binary, os.Getenv("TERN_NODE_BINARY"), testkit.Program(t)), cmp.Or(o.Dir, t.TempDir())
 	cluster, err := local.Start(t.Context(), o)
 	testkit.Check(t, err)
 	r := &rig{TB: t, cluster: cluster, dir: t.TempDir(), env: []string{"TERN_CLUSTER=" + cluster.ManifestPath()}}

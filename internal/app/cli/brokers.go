@@ -83,7 +83,8 @@ func (a *app) kafkaCommand() *cobra.Command {
 		Short: "Write the JSON messages of Kafka topics to a table",
 		Long: `Write the JSON messages of Kafka topics to a table, until stopped.
 
-An offset is committed only once the rows before it are durable. A new group reads its topics
+An offset is committed only once the rows before it are durable. It is kept with the table, so
+a bridge of a restored table goes on where the copy ends. A new group or table reads its topics
 from their start. Bridges with the same flags share the partitions.
 --key and --time may also name a message's @key, @time and @topic.`,
 		Example: `  tern ingest kafka readings --brokers localhost:9092 --topic fleet --key '{device}#{time}'
@@ -96,7 +97,7 @@ from their start. Bridges with the same flags share the partitions.
 	cmd.Flags().StringVar(&k.Mechanism, "sasl", "plain", "the `MECHANISM` for --username: plain, scram-sha-256 or scram-sha-512")
 	group := cmd.Flags().String("group", "", "the consumer `GROUP` (default: one for this cluster and table)")
 	cmd.Flags().IntVar(&k.MaxBatchMiB, "max-batch-mib", kafka.DefaultBatchMiB, "stop at a producer's batch that takes over `N` MiB once it is decompressed")
-	cmd.Flags().BoolVar(&k.TrustOffsets, "trust-offsets", false, "go on from offsets that may be those of an earlier topic of the name")
+	cmd.Flags().BoolVar(&k.TrustOffsets, "trust-offsets", false, "where the table has no offset, go on from Kafka's, though the table may lack earlier messages")
 	secure := cmd.Flags().Bool("tls", false, "speak TLS to the brokers, as --broker-ca and --broker-cert also ask")
 	f, login := addBridge(cmd), addBrokerLogin(cmd)
 	return a.bridgeCommand(cmd, f, func(table string) (bridge.Options, subscribe, error) {
@@ -112,14 +113,18 @@ from their start. Bridges with the same flags share the partitions.
 			passwordErr = errors.New("--username needs --password-file, or $" + brokerPasswordVariable)
 		}
 		return o, func(ctx context.Context, b *bridge.Bridge, name string) (subscription, error) {
-			if name != "" {
-				k.Group = cmp.Or(*group, name)
-				o.Log.Info("joining a consumer group", "group", k.Group)
+			if name == "" { // A dry run has no group.
+				return kafka.Open(ctx, k)
 			}
-			if *group == "" {
-				k.Layout, k.Letters = digest(b.Layout()), digest(b.DeadLetters)
+			k.Group, k.Layout, k.ReadOffsets = cmp.Or(*group, name), digest(b.Layout()), b.ReadOffsets
+			if k.IsDefault = k.Group == name; *group == "" {
+				k.Letters = digest(b.DeadLetters)
 			}
-			k.CheckStored = b.CheckStored
+			var err error
+			if k.Owner, err = b.PrepareOffsets(ctx); err != nil {
+				return nil, err
+			}
+			o.Log.Info("joining a consumer group", "group", k.Group)
 			return kafka.Open(ctx, k)
 		}, errors.Join(err, tlsErr, passwordErr)
 	})

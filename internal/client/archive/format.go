@@ -52,9 +52,10 @@ type manifest struct {
 	Cuts     [][]byte // Between the parts.
 
 	// As in schema.Table.
-	NoBloomFilters bool          `json:",omitempty"`
-	TierAfter      time.Duration `json:",omitempty"`
-	MaxBytes       int64         `json:",omitempty"`
+	NoBloomFilters bool           `json:",omitempty"`
+	TierAfter      time.Duration  `json:",omitempty"`
+	MaxBytes       int64          `json:",omitempty"`
+	Offsets        schema.Offsets `json:",omitzero"`
 }
 
 // id names the folder of the parts, so that those of two backups can never be mixed.

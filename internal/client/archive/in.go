@@ -139,7 +139,7 @@ func (a *arrival) loadAndRestore(ctx context.Context, table string, keepRules bo
 	if err != nil {
 		return nil, err
 	}
-	request := &wire.RestoreTableRequest{Name: table, Backup: a.draft}
+	request := &wire.RestoreTableRequest{Name: table, Backup: a.draft, Offsets: &a.Offsets}
 	if keepRules {
 		request.Changes = a.changes(schema.Update)
 	}

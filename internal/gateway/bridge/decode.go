@@ -169,7 +169,7 @@ func (b *Bridge) decode(a arrival) *flight {
 	}
 	r.done = append(r.done[:0], make([]bool, len(r.rows))...)
 	if len(r.rows) < len(a.Messages) {
-		a.Batch = Batch{Messages: a.Messages[:len(r.rows)], Ack: func() {}}
+		a.Batch = Batch{Messages: a.Messages[:len(r.rows)], Starts: a.Starts, Ack: func() {}}
 	}
 	return &flight{a, r, size}
 }

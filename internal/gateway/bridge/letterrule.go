@@ -3,9 +3,9 @@ package bridge
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"math"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern"
@@ -61,69 +61,51 @@ func (b *Bridge) warnOfRules(letters, readings tern.Rule) {
 	}
 }
 
-// followRule lengthens the life of the dead letters when the readings' is lengthened, if it was no shorter and the token may.
-func (b *Bridge) followRule(ctx context.Context) {
+// familyForLetters spells ruleForLetters as the command line does.
+func familyForLetters(readings tern.Rule) string {
+	if lifeOf(readings) == forever {
+		return letterFamily
+	}
+	return letterFamily + ":age=" + ageLimitOf(readings)
+}
+
+// checkRules fails if the letters would outlast the readings. An expired reading becomes a letter, and would then be kept beyond its limit.
+func (b *Bridge) checkRules(letters, readings tern.Rule) error {
+	if lifeOf(letters) <= lifeOf(readings) {
+		return nil
+	}
+	return fmt.Errorf("the dead letters in table %s would outlast the readings of %s. The messages wait with the broker\n"+
+		"Replay the letters that you need, and run 'tern table alter %[1]s --set %[3]s --force'. If that table is shared, give this bridge its own --dead-letters",
+		b.DeadLetters, b.destination(), familyForLetters(readings))
+}
+
+// followRule fails once either rule has changed so that checkRules does, and otherwise ends with ctx.
+// When the readings' life is lengthened it lengthens the letters' too, if that was the same and the token may.
+func (b *Bridge) followRule(ctx context.Context) error {
 	for known := b.rule; backoff.Sleep(ctx, signEvery) == nil; {
-		readings, err := b.Client.DescribeTable(ctx, b.Table)
-		now := ruleOf(readings, b.family)
-		if err != nil || now.Equal(known) {
+		// The letters' rule is read first, since it is lengthened second.
+		has, lettersKnown := b.readRule(ctx, b.DeadLetters, letterFamily)
+		now, readingsKnown := b.readRule(ctx, b.Table, b.family)
+		if !lettersKnown || !readingsKnown {
 			continue
 		}
-		letters, err := b.Client.DescribeTable(ctx, b.DeadLetters)
-		if err != nil {
-			continue
-		}
-		has, wants := ruleOf(letters, letterFamily), ruleForLetters(now)
-		follows := lifeOf(has) >= lifeOf(known) && lifeOf(wants) > lifeOf(has)
-		if known = now; !follows || b.Client.AlterTable(ctx, b.DeadLetters, tern.SetRule(letterFamily, wants)) != nil {
-			b.warnOfRules(has, now)
-		}
-	}
-}
-
-// sweepEvery is how long a letter may outstay a long age limit, in a table that has none.
-const sweepEvery = time.Hour
-
-// keepSweeping ends with ctx, or if the token may not read the letters.
-func (b *Bridge) keepSweeping(ctx context.Context) {
-	for err := error(nil); err == nil && !errors.Is(b.sweep(ctx), tern.ErrDenied); { // The next makes up for any other failure.
-		err = backoff.Sleep(ctx, min(max(lifeOf(b.rule), signEvery), sweepEvery))
-	}
-}
-
-// sweep deletes the letters of expired readings that have outlived the age limit too, if their table has none.
-// To give it one would also delete the bad messages, which somebody may still mean to replay.
-func (b *Bridge) sweep(ctx context.Context) error {
-	letters, err := b.Client.DescribeTable(ctx, b.DeadLetters)
-	if err != nil || lifeOf(ruleOf(letters, letterFamily)) != forever {
-		return err
-	}
-	cutoffs, err := b.Client.ExpiredBefore(ctx, b.Table)
-	cutoff := cutoffs[b.family]
-	if err != nil || cutoff <= 0 {
-		return err
-	}
-	deletes := b.newLetters()
-	old := tern.Chain(tern.Column(letterFamily, reasonColumn), tern.Between(0, cutoff))
-	for letter, err := range b.Client.Table(b.DeadLetters).Scan(ctx, tern.All(), tern.Where(old), tern.Once()) {
-		if err == nil && b.isOwnExpiry(string(letter.Cells[0].Value)) {
-			deletes.batch.Add(letter.Key, tern.DeleteFamily(letterFamily))
-		}
-		if err == nil && deletes.batch.Size() >= fullWriteBytes {
-			err = deletes.flush(ctx)
-		}
-		if err != nil {
+		if err := b.checkRules(has, now); err != nil {
 			return err
 		}
+		if lifeOf(now) != lifeOf(known) && lifeOf(now) > lifeOf(has) &&
+			(lifeOf(has) < lifeOf(known) || b.Client.AlterTable(ctx, b.DeadLetters, tern.SetRule(letterFamily, ruleForLetters(now))) != nil) {
+			b.warnOfRules(has, now)
+		}
+		known = now
 	}
-	return deletes.flush(ctx)
+	return nil
+}
+
+// readRule needs no more than the right to write. So if it fails for long, the bridge's writes to that family fail too.
+func (b *Bridge) readRule(ctx context.Context, table, family string) (_ tern.Rule, found bool) {
+	definition, err := b.Client.DescribeTable(ctx, table)
+	return ruleOf(definition, family), err == nil && slices.ContainsFunc(definition.Families, func(f tern.Family) bool { return f.Name == family })
 }
 
 // destination ends the reason of an expired reading's letter.
 func (b *Bridge) destination() string { return "family " + b.family + " in table " + b.Table }
-
-// isOwnExpiry takes a letter's reason. A table of letters may serve several families and tables, and the reasons of 0.1.0 name no table.
-func (b *Bridge) isOwnExpiry(reason string) bool {
-	return strings.HasPrefix(strings.TrimPrefix(reason, writtenBefore), errExpired.Error()) &&
-		(strings.HasSuffix(reason, b.destination()) || b.DeadLetters == b.Table+LettersSuffix && strings.HasSuffix(reason, "family "+b.family))
-}

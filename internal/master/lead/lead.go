@@ -33,6 +33,7 @@ type Term struct {
 	Catalog  *catalog.Client
 	Files    *files.Client
 	Pool     *rpc.Pool
+	Addr     string // At which this master answers calls.
 	Log      *slog.Logger
 
 	Time     ClusterTime                   // Set before any part that uses it is started.

@@ -102,6 +102,7 @@ func (in *importer) makeTables(ctx context.Context, old, wanted []schema.Table) 
 	wanted = slices.Clone(wanted)
 	for i := range wanted {
 		wanted[i].Backup = nil // That would say that its rows come from a backup in this cluster.
+		wanted[i].Offsets = wanted[i].Offsets.Restored()
 	}
 	return in.Tables.Import(ctx, wanted, func(begun []schema.Table) error {
 		err := in.AsLeader.ChangeSource(ctx, in.source.Volume, func(s *registry.Source) {

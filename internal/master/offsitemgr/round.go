@@ -193,11 +193,20 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 	if err != nil {
 		return err
 	}
+	offsets, err := m.Tables.ReadOffsets(ctx, func(ids.Table) bool { return true })
+	if err != nil {
+		return err
+	}
 	r := &round{Manager: m, record: record, id: rand.Uint64(), answered: notify.NewSignal(), servers: map[ids.Incarnation]*answers{}}
 	m.locked(func() { r.audit, r.thorough = m.lastAudit, m.syncs > 0 })
 	point, err := r.run(ctx)
 	if err != nil {
 		return err
+	}
+	for i, table := range point.Tables {
+		if earlier, found := offsets[table.ID]; found {
+			point.Tables[i].Offsets = earlier
+		}
 	}
 	point.FirstTime = watermark.Record
 	point.Began, point.Ended = last.Began, max(m.Time.Now().UnixMicro(), last.Began)

@@ -63,7 +63,7 @@ func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableReques
 	if _, err := t.AsLeader.PutTable(ctx, altered); err != nil { // The change is in force all the same.
 		t.settleDue.Raise()
 	}
-	return &altered.Table, t.limitSessions(ctx, request)
+	return &altered.Table, t.limitCompanions(ctx, request)
 }
 
 // CanProtect answers wire.CanProtect. A node from before registry.Safeguards does not look by which definition a drop was judged.

@@ -78,6 +78,7 @@ func define(request *wire.CreateTableRequest) (schema.Table, error) {
 	}
 	table := schema.Table{Name: request.Name, Protected: request.Protected, NoBloomFilters: request.NoBloomFilters, TierAfter: request.TierAfter}
 	table.Instance, table.MaxBytes = request.Instance, request.MaxBytes
+	table.Offsets.Coverage = schema.OffsetsComplete
 	table, err := table.Alter(request.Families)
 	if each := len(codec.Marshal(table.Families)); err == nil && each*cuts > wire.MaxDefinitionBytes {
 		err = errs.New(errs.Invalid, "each tablet keeps the table's families, and these take %d bytes: make %d tablets or fewer", each, wire.MaxDefinitionBytes/each)

@@ -38,6 +38,8 @@ type Table struct {
 	MaxBytes int64 `cbor:",omitempty" json:",omitempty"`
 	// Backup is the one that the table holds, or that it was restored from.
 	Backup *Backup `cbor:",omitempty" json:",omitempty"`
+	// Offsets are those that the table began with. In a backup or a point, they are those from just before it.
+	Offsets Offsets `cbor:",omitzero" json:",omitzero"`
 }
 
 // Family is a group of columns that expire by one rule.

@@ -20,9 +20,20 @@ import (
 // All stands for every table, those yet to be made too, and for the cluster itself.
 const All = "*"
 
-// SessionsSuffix follows a table's name in that of the table in which its MQTT bridges keep their record.
-// Whoever may write to the first may make, read and write the second.
-const SessionsSuffix = ".mqtt-sessions"
+// These follow a table's name in those of its companions, where its bridges keep their records.
+// Whoever may write to a table may make, read and write its companions.
+const (
+	SessionsSuffix = ".mqtt-sessions"
+	OffsetsSuffix  = ".kafka-offsets"
+)
+
+// CompanionOf returns the table that a companion belongs to.
+func CompanionOf(name string) (table string, isCompanion bool) {
+	if table, found := strings.CutSuffix(name, SessionsSuffix); found {
+		return table, true
+	}
+	return strings.CutSuffix(name, OffsetsSuffix)
+}
 
 // Grants is what a token allows. Each list has names of tables, or All.
 type Grants struct {
@@ -110,9 +121,10 @@ func (c Caller) May(right Right, table string) bool {
 	if t == nil {
 		return true
 	}
-	if of, found := strings.CutSuffix(table, SessionsSuffix); found && right >= ReadWrite && right <= Any &&
-		!strings.HasSuffix(of, SessionsSuffix) && c.May(Write, of) {
-		return true
+	if of, found := CompanionOf(table); found && right >= ReadWrite && right <= Any {
+		if _, nested := CompanionOf(of); !nested && c.May(Write, of) {
+			return true
+		}
 	}
 	on := func(tables []string) bool { return slices.Contains(tables, table) || slices.Contains(tables, All) }
 	switch right {

@@ -82,4 +82,6 @@ type RestoreTableRequest struct {
 	Protected bool
 	// Changes are made before the table has any tablet.
 	Changes []schema.Change `cbor:",omitempty"`
+	// Offsets, unless it is nil, stands for the backup's.
+	Offsets *schema.Offsets `cbor:",omitempty"`
 }

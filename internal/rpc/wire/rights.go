@@ -78,10 +78,11 @@ func NeedOf(method string, request any) Need {
 	case string(GetStatus):
 		return Need{Right: access.Monitor, Table: access.All}
 	case string(CreateTable):
-		if name := request.(*CreateTableRequest).Name; strings.HasSuffix(name, access.SessionsSuffix) {
+		name := request.(*CreateTableRequest).Name
+		if _, isCompanion := access.CompanionOf(name); isCompanion {
 			return Need{Right: access.ReadWrite, Table: name} // Only an admin may say how it is defined.
 		}
-		return Need{Right: access.Admin, Table: request.(*CreateTableRequest).Name}
+		return Need{Right: access.Admin, Table: name}
 	case string(AlterTable):
 		if request.(*AlterTableRequest).MaxBytes != nil {
 			break // A table's own admin may not lift its limit.

@@ -1,4 +1,5 @@
 // Package kafka is a bridge's source of messages from Apache Kafka, as a member of a consumer group.
+// The offsets that count are kept in Tern. Those that it commits to Kafka follow them, for the tools that watch a group's lag.
 package kafka
 
 import (
@@ -21,14 +22,15 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/gateway/bridge"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 const (
 	// sessionTimeout is how long the partitions of a bridge that was killed go unread. Brokers allow no less than 6 s by default.
 	sessionTimeout = 10 * time.Second
 	heartbeatEvery = time.Second
-	// commitEvery is the most work that a kill makes another bridge repeat.
-	commitEvery = time.Second
+	// reportEvery is the least time between two reports to Kafka of the offsets that Tern has stored.
+	reportEvery = 100 * time.Millisecond
 	// fetchBytes, before decompression, are buffered for each broker.
 	fetchBytes = 4 << 20
 	// maxAnswerBytes lets through a message that is too large for a cell, so that the bridge can say which it is.
@@ -42,17 +44,20 @@ const (
 // Options say what to read.
 type Options struct {
 	Brokers, Topics []string
-	// Group has the offsets. With none, the topics are read from their start, and nothing is committed.
+	// Group shares out the partitions. With none, the topics are read from their start, and nothing is committed.
 	Group string
+	// IsDefault says that Group is the table's default one.
+	IsDefault bool
 	// Layout and Letters are digests of the bridge's mapping and of its dead letters' table. They keep apart bridges
-	// that have one group by default, and would each get a part of the messages. For a group that was chosen they are empty.
+	// that have one group by default, and would each get a part of the messages. Letters is empty if the group was chosen.
 	Layout, Letters string
 	// MaxBatchMiB bounds a producer's batch once it is decompressed. Zero means DefaultBatchMiB.
 	MaxBatchMiB int
-	// TrustOffsets has offsets believed though nothing says which topic of the name they are for.
+	// TrustOffsets has Kafka's offsets believed where the table has none, though nothing shows that it has the messages before them.
 	TrustOffsets bool
-	// CheckStored is [bridge.Bridge.CheckStored].
-	CheckStored func(context.Context, []bridge.Message) (proven bool, _ error)
+	// Owner is what [bridge.Bridge.PrepareOffsets] returns, and ReadOffsets is [bridge.Bridge.ReadOffsets].
+	Owner       string
+	ReadOffsets func(context.Context) (schema.Offsets, error)
 
 	TLS                           *tls.Config
 	Username, Password, Mechanism string

@@ -16,6 +16,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/gateway/bridge"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 // member is one life of a bridge in its group. Its client follows each topic under one ID, so a topic that is made again takes a new member.
@@ -34,9 +35,12 @@ type member struct {
 	received, acked atomic.Int64        // Batches.
 	committing      *semaphore.Weighted // Keeps the commits in order.
 
-	mu       sync.Mutex // Guards the fields below, and those of the tenures.
-	topicIDs map[string]topicID
-	tenures  map[partition]*tenure
+	mu            sync.Mutex // Guards the fields below, and those of the tenures.
+	topicIDs      map[string]topicID
+	clusterID     string // Kafka's.
+	tenures       map[partition]*tenure
+	unannounced   []*tenure // No batch has had their starts yet.
+	interruptPoll func()    // Ends receive's wait for messages.
 }
 
 type partition struct {
@@ -48,10 +52,18 @@ type partition struct {
 type tenure struct {
 	bridge.Tenure
 	memberID string // That the partition was given to.
-	// next is the first message that has not been acknowledged. Its offset is negative until that is known.
-	next      kgo.EpochOffset
-	committed int64
-	isBlocked bool // By a batch that is too large.
+	feed     schema.Feed
+	// next is the first message that has not been acknowledged. Tern has stored it, unless the tenure has just begun.
+	next      schema.Position
+	metadata  string      // For Kafka, with next.
+	committed groupOffset // What Kafka has.
+	isBlocked bool        // By a batch that is too large.
+}
+
+func (t *tenure) groupOffset() groupOffset { return groupOffset{t.next, t.metadata} }
+
+func (t *tenure) commitAt(p schema.Position) bridge.Commit {
+	return bridge.Commit{Offset: schema.Offset{Feed: t.feed, Position: p}, Tenure: &t.Tenure}
 }
 
 // join gives the source a new member.
@@ -67,6 +79,7 @@ func (s *Source) join() error {
 	}
 	life, stop := context.WithCancel(s.life)
 	m := &member{Source: s, stop: stop, committing: semaphore.NewWeighted(1), topicIDs: map[string]topicID{}, tenures: map[partition]*tenure{}}
+	m.interruptPoll = func() {}
 	m.inflater.bounded, m.inflater.maxBytes = bounded, maxBytes
 	m.fit, m.retire = context.WithCancelCause(life)
 	options = append(options, kgo.ConsumeTopics(s.Topics...), kgo.WithContext(life), kgo.WithDecompressor(&m.inflater), kgo.WithHooks(m, &m.inflater))
@@ -81,7 +94,7 @@ func (s *Source) join() error {
 		return err
 	}
 	s.member.Store(m)
-	go m.keepCommitting(life)
+	go m.keepReporting(life)
 	return nil
 }
 
@@ -90,7 +103,8 @@ func (m *member) OnNewClient(client *kgo.Client) { m.client = client }
 
 // refusal returns why the member has retired, if a new one would fare no better.
 func (m *member) refusal() error {
-	if why := context.Cause(m.fit); errors.Is(why, errRival) || errors.Is(why, errUnproven) {
+	why := context.Cause(m.fit)
+	if _, isTables := errors.AsType[tableError](why); isTables || errors.Is(why, errRival) || errors.Is(why, errUnproven) {
 		return why
 	}
 	return nil
@@ -106,7 +120,7 @@ func (m *member) receive(ctx context.Context) (bridge.Batch, error) {
 		if m.large != nil {
 			return bridge.Batch{}, m.stopAt(ctx, m.large)
 		}
-		fetches := m.client.PollRecords(ctx, bridge.BatchMessages)
+		fetches, interrupted := m.poll(ctx)
 		if slices.ContainsFunc(fetches.Errors(), func(f kgo.FetchError) bool { return errors.As(f.Err, &m.large) }) {
 			// The error comes with the first of the records that precede the batch.
 			fetches = append(fetches, m.client.PollFetches(nil)...) //nolint:staticcheck // With no context it takes only what is buffered.
@@ -124,16 +138,28 @@ func (m *member) receive(ctx context.Context) (bridge.Batch, error) {
 				continue
 			} else if isLasting(failure.Err) {
 				return bridge.Batch{}, fmt.Errorf("reading %s from Kafka: %w", strings.Join(m.Topics, ", "), failure.Err)
-			} else if !errors.Is(failure.Err, errInflated) {
+			} else if !errors.Is(failure.Err, errInflated) && !errors.Is(failure.Err, context.Canceled) {
 				m.errorLog.Do(func() {
 					m.Log.Warn("reading from Kafka", "topic", failure.Topic, "partition", failure.Partition, "err", failure.Err)
 				})
 			}
 		}
-		if fetches.NumRecords() > 0 || m.large != nil {
+		if fetches.NumRecords() > 0 || m.large != nil || interrupted {
 			return m.batchOf(fetches), nil
 		}
 	}
+}
+
+// poll waits for messages, or for a new tenure: its start must be stored even if no message comes.
+func (m *member) poll(ctx context.Context) (_ kgo.Fetches, interrupted bool) {
+	ctx, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	m.mu.Lock()
+	if m.interruptPoll = interrupt; len(m.unannounced) > 0 {
+		interrupt()
+	}
+	m.mu.Unlock()
+	return m.client.PollRecords(ctx, bridge.BatchMessages), ctx.Err() != nil
 }
 
 // stopAt fails for a batch only once all before it is committed, so that to skip it skips nothing else.
@@ -149,7 +175,7 @@ func (m *member) stopAt(ctx context.Context, large *kgo.ErrDecompressTooLarge) e
 		return false
 	}
 	for m.Group != "" && !isCommitted() {
-		if err := backoff.Sleep(ctx, commitEvery); err != nil {
+		if err := backoff.Sleep(ctx, reportEvery); err != nil {
 			return err
 		}
 	}
@@ -161,7 +187,11 @@ func (m *member) stopAt(ctx context.Context, large *kgo.ErrDecompressTooLarge) e
 func (m *member) batchOf(fetches kgo.Fetches) bridge.Batch {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	messages, ends := make([]bridge.Message, 0, fetches.NumRecords()), map[*tenure]kgo.EpochOffset{}
+	batch, ends := bridge.Batch{Messages: make([]bridge.Message, 0, fetches.NumRecords())}, map[*tenure]schema.Position{}
+	for _, t := range m.unannounced {
+		batch.Starts, ends[t] = append(batch.Starts, t.commitAt(t.next)), t.next
+	}
+	m.unannounced = nil
 	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
 		t := m.tenures[partition{p.Topic, p.Partition}]
 		if m.Group == "" {
@@ -173,26 +203,25 @@ func (m *member) batchOf(fetches kgo.Fetches) bridge.Batch {
 		if t.isBlocked = errors.Is(p.Err, kgo.ErrMaxDecompress); len(p.Records) == 0 {
 			return
 		}
-		if t.next.Offset < 0 {
-			t.next.Offset = p.Records[0].Offset
-		}
 		for _, r := range p.Records {
 			if !r.Attrs.IsControl() {
-				messages = append(messages, messageOf(r, &t.Tenure))
+				batch.Messages = append(batch.Messages, messageOf(r, &t.Tenure))
 			}
 		}
 		last := p.Records[len(p.Records)-1]
-		ends[t] = kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}
+		ends[t] = schema.Position{Partition: p.Partition, Next: last.Offset + 1, Epoch: last.LeaderEpoch}
+		batch.Ends = append(batch.Ends, t.commitAt(ends[t]))
 	})
 	m.received.Add(1)
-	return bridge.Batch{Messages: messages, Ack: func() {
+	batch.Ack = func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		for t, end := range ends {
-			t.next = end
+			t.next, t.metadata = end, m.metadata(t.feed.Topic, m.Owner)
 		}
 		m.acked.Add(1)
-	}}
+	}
+	return batch
 }
 
 func messageOf(r *kgo.Record, in *bridge.Tenure) bridge.Message {
@@ -208,7 +237,7 @@ func (m *member) handOver(ctx context.Context, client *kgo.Client, revoked map[s
 		time.Sleep(5 * time.Millisecond)
 	}
 	if err := m.commit(ctx, uncommitted); err != nil {
-		m.Log.Warn("the last offsets are not committed, so their messages will be written again", "err", err)
+		m.Log.Warn("Kafka has not been told the last offsets, so it may show too much lag", "err", err)
 	}
 	m.forget(ctx, client, revoked)
 }

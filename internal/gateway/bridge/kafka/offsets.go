@@ -8,12 +8,13 @@ import (
 	"fmt"
 	"net/url"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/terntables/tern/internal/base/backoff"
-	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 // topicID tells a topic from an earlier one of its name. It is zero if the broker does not say.
@@ -26,30 +27,28 @@ func (id topicID) String() string {
 	return hex.EncodeToString(id[:])
 }
 
-// The fields of an offset's metadata. Kafka keeps offsets by a topic's name, so the first says under which ID it was read.
-const topicIDField, layoutField, lettersField = "topic-id", "layout", "letters"
-
-// metadata needs m.mu.
-func (m *member) metadata(topic string) string {
-	return url.Values{topicIDField: {m.topicIDs[topic].String()}, layoutField: {m.Layout}, lettersField: {m.Letters}}.Encode()
+// feedOf needs m.mu.
+func (m *member) feedOf(topic string) schema.Feed {
+	feed := schema.Feed{Group: m.Group, Topic: topic, TopicID: m.topicIDs[topic].String(), Layout: m.Layout, Letters: m.Letters}
+	if m.IsDefault {
+		feed.Group = ""
+	}
+	if feed.TopicID == "" {
+		feed.TopicID = "cluster-" + m.clusterID
+	}
+	return feed
 }
 
-// fieldOf returns a field of some metadata. Another program's has none.
-func fieldOf(metadata, field string) string {
-	fields, _ := url.ParseQuery(metadata)
-	return fields.Get(field)
-}
-
-// differs reports whether a field of some metadata and a value are both known, and are not the same.
-func differs(metadata, field, value string) bool {
-	return value != "" && cmp.Or(fieldOf(metadata, field), value) != value
+// metadata needs m.mu. Kafka keeps offsets by a topic's name and a group's, so it says which topic and table they are for.
+func (m *member) metadata(topic, owner string) string {
+	return url.Values{topicIDField: {m.topicIDs[topic].String()}, ownerField: {owner}}.Encode()
 }
 
 // isForeign reports whether an offset with this metadata is of another topic than the one that has the name now.
 func (m *member) isForeign(topic, metadata string) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return differs(metadata, topicIDField, cmp.Or(m.topicIDs[topic].String(), "deleted"))
+	return differ(fieldOf(metadata, topicIDField), cmp.Or(m.topicIDs[topic].String(), "deleted"))
 }
 
 // noteID retires the member if it has known the topic by another ID.
@@ -79,12 +78,15 @@ func (m *member) checkTopics(ctx context.Context, topics []string) error {
 	if err != nil {
 		return err
 	}
+	m.mu.Lock()
+	m.clusterID = *cmp.Or(answer.ClusterID, new(""))
+	m.mu.Unlock()
 	for _, topic := range answer.Topics {
 		if topic.ErrorCode != 0 && (err == nil || errors.Is(err, kerr.UnknownTopicOrPartition)) { // The others say more.
 			err = kerr.ErrorForCode(topic.ErrorCode)
 		}
 		if topic.ErrorCode == 0 && topic.TopicID == (topicID{}) && !m.TrustOffsets {
-			m.retire(fmt.Errorf("the broker gives topics no IDs, as Kafka before 2.8 does not, so %w. "+
+			m.retire(fmt.Errorf("%w after a topic is made again, since the broker gives topics no IDs, as Kafka before 2.8 does not. "+
 				"Give --trust-offsets, and a new --group whenever you make a topic again", errUnproven))
 			return errUnproven
 		}
@@ -95,54 +97,64 @@ func (m *member) checkTopics(ctx context.Context, topics []string) error {
 	return err
 }
 
-// takeOver begins the tenures of the partitions whose offsets have been fetched.
+// takeOver begins the tenures of the partitions that the group has assigned, and has receive announce them.
 func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.OffsetFetchResponse) error {
 	var topics []string
 	for _, topic := range fetched.Topics {
 		topics = append(topics, topic.Topic)
 	}
+	if len(topics) == 0 {
+		return nil
+	}
 	if err := m.checkTopics(ctx, topics); err != nil && !errors.Is(err, kerr.UnknownTopicOrPartition) {
 		return err
 	}
-	memberID, _ := m.client.GroupMetadata()
-	taken, inherited := map[partition]*tenure{}, []partition(nil)
-	for _, topic := range fetched.Topics {
-		for _, p := range topic.Partitions {
-			t := &tenure{memberID: memberID, next: kgo.EpochOffset{Epoch: p.LeaderEpoch, Offset: p.Offset}, committed: p.Offset}
-			if metadata := *cmp.Or(p.Metadata, new("")); p.Offset < 0 || m.isForeign(topic.Topic, metadata) {
-				t.next, t.committed = kgo.EpochOffset{Epoch: -1, Offset: -1}, -1
-			} else if m.isRivals(metadata) {
-				m.retire(errRival)
-				return errRival
-			} else if fieldOf(metadata, topicIDField) == "" {
-				t.committed = -1 // So it is committed again, with the ID.
-				// Kafka's tools commit no metadata, and an operator who moves a group means the topic that is there.
-				if metadata != "" && !m.TrustOffsets {
-					inherited = append(inherited, partition{topic.Topic, p.Partition})
-				}
-			}
-			taken[partition{topic.Topic, p.Partition}] = t
-		}
-	}
-	err := parallel.Try(ctx, comparedPartitions, inherited, func(ctx context.Context, p partition) error {
-		return m.checkInherited(ctx, p, taken[p].next.Offset)
-	})
-	if errors.Is(err, errUnproven) {
-		m.retire(err)
+	stored, err := m.ReadOffsets(ctx)
+	if err != nil && ctx.Err() == nil {
+		m.retire(tableError{err})
 	}
 	if err != nil {
 		return err
 	}
+	asking, cancel := context.WithTimeout(ctx, lagEvery)
+	defer cancel()
+	oldest, _ := kadm.NewClient(m.client).ListStartOffsets(asking, topics...) // Only for the log.
+	memberID, _ := m.client.GroupMetadata()
+	starter, taken := starter{stored, m.Owner, m.TrustOffsets}, map[partition]*tenure{}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	for _, topic := range fetched.Topics {
+		if _, known := m.topicIDs[topic.Topic]; !known { // If it gets an ID, noteID has the member replaced before it reads anything.
+			m.topicIDs[topic.Topic] = topicID{}
+		}
+		for _, p := range topic.Partitions {
+			t := &tenure{memberID: memberID, feed: m.feedOf(topic.Topic), metadata: m.metadata(topic.Topic, noOwner)}
+			t.committed = groupOffset{schema.Position{Partition: p.Partition, Next: p.Offset, Epoch: p.LeaderEpoch}, *cmp.Or(p.Metadata, new(""))}
+			var isKafkas bool
+			if t.next, isKafkas, err = starter.startOf(t.feed, t.committed); err != nil {
+				m.retire(err)
+				return err
+			} else if isKafkas { // It must keep its meaning until Tern has stored it.
+				t.metadata = t.committed.metadata
+			}
+			if start, found := oldest.Lookup(topic.Topic, p.Partition); found && t.next.Next >= 0 && t.next.Next < start.Offset {
+				m.logGap(start, t.next.Next)
+			}
+			taken[partition{topic.Topic, p.Partition}] = t
+		}
+	}
 	for p, t := range taken {
 		m.end(p)
-		m.tenures[p] = t
+		m.tenures[p], m.unannounced = t, append(m.unannounced, t)
 	}
+	m.interruptPoll()
 	return nil
 }
 
-// startsOf has a partition read from its start, unless takeOver has accepted its offset.
+// tableError is a failure to read the table's offsets that no wait has mended.
+type tableError struct{ error }
+
+// startsOf has each partition read from where takeOver has decided.
 func (m *member) startsOf(_ context.Context, offsets map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -150,21 +162,24 @@ func (m *member) startsOf(_ context.Context, offsets map[string]map[int32]kgo.Of
 		for number := range partitions {
 			if t := m.tenures[partition{topic, number}]; t == nil {
 				return nil, fmt.Errorf("the group's offsets say nothing of partition %d of %s", number, topic)
-			} else if t.next.Offset < 0 {
+			} else if t.next.Next < 0 {
 				partitions[number] = kgo.NewOffset().AtStart()
+			} else {
+				partitions[number] = kgo.NewOffset().At(t.next.Next).WithEpoch(t.next.Epoch)
 			}
 		}
 	}
 	return offsets, nil
 }
 
-func (m *member) keepCommitting(ctx context.Context) {
-	for backoff.Sleep(ctx, commitEvery) == nil {
+// keepReporting commits to Kafka what Tern has stored.
+func (m *member) keepReporting(ctx context.Context) {
+	for backoff.Sleep(ctx, reportEvery) == nil {
 		_ = m.commit(ctx, uncommitted) // The next makes up for it, and Confirm reports what lasts.
 	}
 }
 
-func uncommitted(_ partition, t *tenure) bool { return t.next.Offset != t.committed }
+func uncommitted(_ partition, t *tenure) bool { return t.groupOffset() != t.committed }
 
 // oneOfEachTopic chooses few partitions, of which some are likely to exist.
 func oneOfEachTopic() func(partition, *tenure) bool {
@@ -178,7 +193,7 @@ func oneOfEachTopic() func(partition, *tenure) bool {
 
 var errEvicted = errors.New("the group has been without this bridge for a time")
 
-// commit commits the offsets of the partitions that are chosen. It succeeds if there are none, or if Kafka takes any.
+// commit commits to Kafka the offsets of the partitions that are chosen. It succeeds if there are none, or if Kafka takes any.
 func (m *member) commit(ctx context.Context, choose func(partition, *tenure) bool) error {
 	if err := m.committing.Acquire(ctx, 1); err != nil {
 		return err
@@ -216,7 +231,7 @@ func (m *member) commit(ctx context.Context, choose func(partition, *tenure) boo
 
 type sentOffset struct {
 	of     *tenure
-	offset int64
+	offset groupOffset
 }
 
 func (m *member) commitRequest(choose func(partition, *tenure) bool) (*kmsg.OffsetCommitRequest, map[partition]sentOffset, error) {
@@ -231,10 +246,10 @@ func (m *member) commitRequest(choose func(partition, *tenure) bool) (*kmsg.Offs
 			m.retire(errEvicted)
 			return nil, nil, errEvicted
 		}
-		if t.next.Offset >= 0 && choose(p, t) {
+		if choose(p, t) {
 			offset := kmsg.NewOffsetCommitRequestTopicPartition()
-			offset.Partition, offset.Offset, offset.LeaderEpoch, offset.Metadata = p.number, t.next.Offset, t.next.Epoch, new(m.metadata(p.topic))
-			sent[p], byTopic[p.topic] = sentOffset{t, t.next.Offset}, append(byTopic[p.topic], offset)
+			offset.Partition, offset.Offset, offset.LeaderEpoch, offset.Metadata = p.number, t.next.Next, t.next.Epoch, new(t.metadata)
+			sent[p], byTopic[p.topic] = sentOffset{t, t.groupOffset()}, append(byTopic[p.topic], offset)
 		}
 	}
 	for topic, partitions := range byTopic {

@@ -8,7 +8,6 @@ import (
 	"net"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/terntables/tern/internal/base/testkit"
@@ -44,19 +43,8 @@ func TestBugABrokerWithoutTopicIDsIsRefused(t *testing.T) {
 			go answerAsOldBroker(conn)
 		}
 	}()
-	_, err = Open(t.Context(), Options{Brokers: []string{listener.Addr().String()}, Topics: []string{"fleet"}, Group: "g", Layout: "l", Log: slog.New(slog.DiscardHandler)})
+	_, err = Open(t.Context(), Options{Brokers: []string{listener.Addr().String()}, Topics: []string{"fleet"}, Group: "g", Layout: "l", Letters: "l", Log: slog.New(slog.DiscardHandler)})
 	if !errors.Is(err, errUnproven) {
-		t.Errorf("got %v", err)
-	}
-}
-
-// B582. Nothing listens at the broker's address.
-func TestBugABrokersFailureSaysNothingAgainstAnOffset(t *testing.T) {
-	client, err := kgo.NewClient(kgo.SeedBrokers(testkit.Addr(t)), kgo.RequestRetries(0))
-	testkit.Check(t, err)
-	defer client.Close()
-	m := &member{Source: new(Source), client: client}
-	if err := m.checkInherited(t.Context(), partition{"fleet", 0}, 1); err == nil || errors.Is(err, errUnproven) {
 		t.Errorf("got %v", err)
 	}
 }

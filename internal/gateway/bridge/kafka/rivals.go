@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 // A rival is a bridge that reads the same topic in the same default group, and makes other cells of its messages.
@@ -19,11 +20,16 @@ var errRival = errors.New("a bridge with another --key, --time or --family reads
 // clientIDPrefix and the layout are the client ID of a default group's member.
 const clientIDPrefix = "tern-"
 
-func (s *Source) clientID() string { return strings.TrimSuffix(clientIDPrefix+s.Layout, "-") }
+func (s *Source) clientID() string {
+	if s.Letters == "" {
+		return "tern"
+	}
+	return clientIDPrefix + s.Layout
+}
 
 // lookForRivals retires a new member if a rival is running. Those that were there first go on.
 func (m *member) lookForRivals(ctx context.Context, client *kgo.Client, _ map[string][]int32) {
-	if m.Layout == "" || m.hasLooked.Load() {
+	if m.Letters == "" || m.hasLooked.Load() {
 		return
 	}
 	groups, _ := kadm.NewClient(client).DescribeGroups(ctx, m.Group) // It asks again at the next assignment.
@@ -39,7 +45,7 @@ func (m *member) lookForRivals(ctx context.Context, client *kgo.Client, _ map[st
 
 // awaitLook waits for lookForRivals while ctx lasts, so that of two bridges that are started in turn the second gives way.
 func (m *member) awaitLook(ctx context.Context) error {
-	if m.Group == "" || m.Layout == "" {
+	if m.Group == "" || m.Letters == "" {
 		return nil
 	}
 	joins := m.checkTopics(ctx, m.Topics) == nil
@@ -49,7 +55,7 @@ func (m *member) awaitLook(ctx context.Context) error {
 	return m.refusal()
 }
 
-// isRivals reports whether an offset is that of a rival, which may be down. A bridge whose mapping has been mended keeps its dead letters.
-func (m *member) isRivals(metadata string) bool {
-	return differs(metadata, layoutField, m.Layout) && differs(metadata, lettersField, m.Letters)
+// areRivals takes the digests that came with an offset, whose bridge may be down. A bridge whose mapping has been mended keeps its dead letters.
+func areRivals(feed schema.Feed, layout, letters string) bool {
+	return differ(feed.Layout, layout) && differ(feed.Letters, letters)
 }

@@ -1,0 +1,109 @@
+package kafka
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+
+	"github.com/terntables/tern/internal/model/schema"
+)
+
+// The fields of the metadata of an offset in Kafka. Bridges before cluster version 7 wrote layoutField and lettersField, and no ownerField.
+const topicIDField, ownerField, layoutField, lettersField = "topic-id", "table", "layout", "letters"
+
+// noOwner marks an offset that the bridge has yet to store in Tern.
+const noOwner = "none"
+
+var errUnproven = errors.New("the bridge cannot tell where to begin")
+
+// groupOffset is what Kafka has for the group in one partition. Its Next is negative if that is nothing.
+type groupOffset struct {
+	schema.Position
+	metadata string
+}
+
+// fieldOf returns a field of some metadata. Another program's has none.
+func fieldOf(metadata, field string) string {
+	fields, _ := url.ParseQuery(metadata)
+	return fields.Get(field)
+}
+
+// differ reports whether two values are both known, and are not the same.
+func differ(a, b string) bool { return a != "" && b != "" && a != b }
+
+// starter decides where a bridge begins in the partitions that it is given.
+type starter struct {
+	stored schema.Offsets // The table's.
+	owner  string         // See Options.Owner.
+	trust  bool           // See Options.TrustOffsets.
+}
+
+// startOf returns where to begin in a partition, and whether that is Kafka's offset. The table's own offset decides: a restore or a
+// failover takes it back with the rows, while Kafka's stays ahead. Kafka's counts only if an operator or an earlier version has set it.
+func (s starter) startOf(feed schema.Feed, inKafka groupOffset) (_ schema.Position, isKafkas bool, _ error) {
+	if inKafka.Next >= 0 && inKafka.metadata == "" { // Kafka's tools commit no metadata.
+		return inKafka.Position, true, nil
+	}
+	stored, found := s.find(feed, inKafka.Partition)
+	if found && stored.Group == feed.Group && areRivals(feed, stored.Layout, stored.Letters) {
+		return schema.Position{}, false, errRival
+	} else if found && !stored.Restored {
+		return stored.Position, false, nil
+	}
+
+	topicID, owner := fieldOf(inKafka.metadata, topicIDField), fieldOf(inKafka.metadata, ownerField)
+	usable := inKafka.Next >= 0 && !differ(topicID, feed.TopicID)
+	var doubt string
+	switch {
+	case usable && owner == s.owner:
+		doubt = "the table has had an offset there, and has lost it"
+	case found:
+		return stored.Position, false, nil
+	case s.stored.Coverage == schema.OffsetsUnknown && (s.trust && usable || !s.hasRead(feed)):
+		doubt = "the table was restored from a copy that has no offsets, and those in Kafka may be later than its rows"
+	case s.stored.Coverage != schema.OffsetsInKafka || !usable || owner != "":
+		return partitionStart(inKafka.Partition), false, nil
+	case areRivals(feed, fieldOf(inKafka.metadata, layoutField), fieldOf(inKafka.metadata, lettersField)):
+		return schema.Position{}, false, errRival
+	case topicID == "":
+		doubt = "the group's offset names no topic ID, so it may be that of an earlier topic of the name"
+	}
+	switch {
+	case doubt != "" && !s.trust:
+		return schema.Position{}, false, fmt.Errorf("%w in %s, partition %d: %s\nSet the group's offsets with 'kafka-consumer-groups.sh --reset-offsets'. "+
+			"Or start once with --trust-offsets, to go on from those that it has, or from the topic's start if it has none",
+			errUnproven, feed.Topic, inKafka.Partition, doubt)
+	case usable:
+		return inKafka.Position, true, nil
+	}
+	return partitionStart(inKafka.Partition), false, nil
+}
+
+func partitionStart(number int32) schema.Position {
+	return schema.Position{Partition: number, Next: -1, Epoch: -1}
+}
+
+// find returns the feed's own offset in a partition. Failing that, it takes the latest restored one of any group that made the same cells:
+// a table that is restored beside its source needs another group than the source's.
+func (s starter) find(feed schema.Feed, partition int32) (best schema.Offset, found bool) {
+	for o := range s.stored.All() {
+		switch {
+		case o.Topic != feed.Topic || o.TopicID != feed.TopicID || o.Partition != partition:
+		case o.Group == feed.Group:
+			return o, true
+		case o.Restored && o.Layout == feed.Layout && (!found || o.Next > best.Next):
+			best, found = o, true
+		}
+	}
+	return best, found
+}
+
+// hasRead reports whether the table has any offset of the feed's group in a topic of its name. Other partitions are then new ones.
+func (s starter) hasRead(feed schema.Feed) bool {
+	for _, other := range s.stored.Feeds {
+		if other.Group == feed.Group && other.Topic == feed.Topic {
+			return true
+		}
+	}
+	return false
+}

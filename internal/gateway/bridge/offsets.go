@@ -1,0 +1,79 @@
+package bridge
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/access"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// Commit is an offset that is to be stored, unless its tenure has ended.
+type Commit struct {
+	schema.Offset
+	Tenure *Tenure
+}
+
+// PrepareOffsets makes the table of offsets if need be. It returns the name under which the bridge's table owns its offsets.
+func (b *Bridge) PrepareOffsets(ctx context.Context) (owner string, _ error) {
+	definition := wire.OffsetsTable(b.Table, b.maxBytes)
+	table := tern.Schema{Name: definition.Name, MaxBytes: definition.MaxBytes}
+	for _, f := range definition.Families {
+		table.Families = append(table.Families, tern.Family{Name: f.Family, Rule: f.Rule})
+	}
+	if _, err := b.prepareTable(ctx, table); err != nil {
+		return "", fmt.Errorf("preparing table %s: %w", table.Name, err)
+	}
+	cluster, err := b.Client.ClusterID(ctx)
+	b.offsetsOwner = wire.OffsetsOwner(cluster, b.tableID)
+	return b.offsetsOwner, err
+}
+
+// ReadOffsets waits while the cluster is down.
+func (b *Bridge) ReadOffsets(ctx context.Context) (offsets schema.Offsets, err error) {
+	err = backoff.While(ctx, func(err error) bool { return errors.Is(err, tern.ErrUnavailable) }, func() (err error) {
+		offsets, err = b.Client.KafkaOffsets(ctx, b.Table)
+		return err
+	})
+	if err != nil {
+		return offsets, fmt.Errorf("reading the offsets of table %s: %w", b.Table, err)
+	}
+	return offsets, nil
+}
+
+// commit stores some offsets. It must be called behind the fence, so that it moves none of a successor's.
+func (b *Bridge) commit(ctx context.Context, commits []Commit) error {
+	var batch tern.Batch
+	for _, c := range commits {
+		if c.Tenure.hasEnded() {
+			continue
+		}
+		value, err := json.Marshal(c.Offset)
+		if err != nil {
+			return err
+		}
+		batch.Add(wire.OffsetRow(b.offsetsOwner, c.Key()), tern.Put(wire.OffsetFamily, nil, 0, value))
+	}
+	return b.writeAll(ctx, b.Table+access.OffsetsSuffix, &batch)
+}
+
+// commits returns the offsets that are to be stored before a round's rows, and the last of each tenure, which follow them.
+func (r round) commits() (starts, ends []Commit) {
+	indexOf := map[*Tenure]int{}
+	for _, f := range r {
+		starts = append(starts, f.Starts...)
+		for _, end := range f.Ends {
+			if i, found := indexOf[end.Tenure]; found {
+				ends[i] = end
+			} else {
+				indexOf[end.Tenure], ends = len(ends), append(ends, end)
+			}
+		}
+	}
+	return starts, ends
+}
