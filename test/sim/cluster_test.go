@@ -244,9 +244,15 @@ func (n *node) start() {
 		Log: n.cluster.diary.logger(n.Name, process.Dead()), Abort: process.Dead(), Clock: n.Host,
 	}
 	go func() {
-		if err := n.run(ctx, parts, process); ctx.Err() != nil {
+		err := n.run(ctx, parts, process)
+		select {
+		case <-process.Dead(): // The node may notice this before ctx does.
 			return
-		} else if err != nil {
+		case <-ctx.Done():
+			return
+		default:
+		}
+		if err != nil {
 			n.cluster.t.Errorf("%s has stopped by itself: %v", n.Name, err)
 		}
 		restart := n.kill()
