@@ -32,8 +32,9 @@ groups:
         annotations:
           summary: "Over 5% of reads and writes fail on {{ $labels.instance }}. Run tern status, and read its log."
 
+      # A node that cannot reach etcd to check the scraper's token gives only tern_healthy, so its other alerts cannot fire.
       - alert: TernNodeDown
-        expr: up{job="tern"} == 0 or tern_healthy == 0 or tern_server_joined == 0
+        expr: up{job="tern"} == 0 or tern_healthy == 0 or tern_server_joined == 0 or (tern_healthy unless go_goroutines)
         for: 2m
         labels: {severity: warning}
         annotations:

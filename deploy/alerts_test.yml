@@ -66,6 +66,19 @@ tests:
           - exp_labels: {severity: warning, machine: b}
             exp_annotations: {summary: "The clock of b is over 2 s from the cluster's time. Check NTP there."}
 
+  - name: the masters are down, so no node can check the scraper's token
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tern", instance="a"}', values: 1x10}
+      - {series: 'tern_healthy{job="tern", instance="a"}', values: 1x10}
+      - {series: 'go_goroutines{job="tern", instance="a"}', values: 50x5 stale}
+      - {series: 'tern_master_leading{job="tern", instance="a"}', values: 1x5 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS', eval_time: 5m, exp_samples: []}
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="TernNoLeader"}', value: 1}, {labels: '{alertname="TernNodeDown"}', value: 1}]
+
   - name: off-site copies
     interval: 1m
     input_series:

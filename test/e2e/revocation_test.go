@@ -2,11 +2,15 @@ package e2e
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/late"
 )
 
@@ -73,7 +78,45 @@ func TestBugConsoleServesRevokedToken(t *testing.T) {
 	}
 }
 
-// Such a master still judges by its own copy who may see its metrics and profiles.
+// viewer visits one node's pages.
+type viewer struct {
+	*rig
+	site string
+	tls  *tls.Config
+}
+
+func viewerOf(r *rig, site string, c api.Credentials) viewer { return viewer{r, site, c.TLS} }
+
+// get returns "" unless the answer is 200.
+func (v viewer) get(token, page string) string {
+	request, err := http.NewRequestWithContext(v.ctx, http.MethodGet, "https://"+v.site+page, nil)
+	v.must(err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := new(http.Transport{TLSClientConfig: v.tls, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return ""
+	}
+	defer func() { _ = response.Body.Close() }()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode == http.StatusOK {
+		return string(body)
+	}
+	return ""
+}
+
+// metrics returns the names of those that a token gets.
+func (v viewer) metrics(token string) string {
+	return strings.Join(regexp.MustCompile(`(?m)^\w+`).FindAllString(v.get(token, "/metrics"), -1), " ")
+}
+
+// shows is false for metrics that say no more than /healthz.
+func (v viewer) shows(token, page string) bool {
+	if page == "/metrics" {
+		return strings.TrimPrefix(v.metrics(token), "tern_healthy") != ""
+	}
+	return v.get(token, page) != ""
+}
+
+// Such a master must not judge by its own copy who may see its metrics and profiles.
 func TestBugCutOffMasterShowsMetricsToRevokedToken(t *testing.T) {
 	testkit.Slow(t)
 	r := newRig(t, local.Options{Secure: true, Servers: 1})
@@ -84,13 +127,7 @@ func TestBugCutOffMasterShowsMetricsToRevokedToken(t *testing.T) {
 	tern(t, "master", "--name", standby.Name, "--listen", testkit.Addr(t), "--http", standby.HTTP, "--pprof",
 		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
 	scraper := r.token("scraper", api.Grants{Monitor: true})
-	shows := func(token, page string) bool {
-		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+standby.HTTP+page, nil)
-		r.must(err)
-		request.Header.Set("Authorization", "Bearer "+token)
-		response, err := new(http.Transport{TLSClientConfig: admin.TLS, DisableKeepAlives: true}).RoundTrip(request)
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	}
+	shows := viewerOf(r, standby.HTTP, admin).shows
 	eventually(t, "the standby shows its metrics", func() bool { return shows(admin.Token, "/metrics") && shows(scraper.Token, "/metrics") })
 
 	cut()
@@ -101,9 +138,7 @@ func TestBugCutOffMasterShowsMetricsToRevokedToken(t *testing.T) {
 			t.Errorf("10 s after it was revoked, the token is shown %s", page)
 		}
 	}
-	if !shows(scraper.Token, "/metrics") {
-		t.Error("a scraper's sound token has stopped working, so this master looks down")
-	}
+	equal(t, "a scraper's metrics", viewerOf(r, standby.HTTP, admin).metrics(scraper.Token), "tern_healthy")
 }
 
 // B90. The master has lost etcd, but the leader can judge the token.
@@ -186,7 +221,7 @@ func TestBugARevokedTokenWorksAtAServerThatMissesEtcd(t *testing.T) {
 }
 
 // cutOffStore starts a storage node that knows two tokens, and then cuts it off from etcd.
-func cutOffStore(t *testing.T, fromLeaderToo bool) (r *rig, _, _ string, shows func(token, page string) bool) {
+func cutOffStore(t *testing.T, fromLeaderToo bool) (r *rig, _, _ string, v viewer) {
 	r = newRig(t, local.Options{Secure: true, Servers: 1})
 	leaked, first := r.token("leaked", api.Grants{Admin: []string{"*"}}), r.node("master-1")
 	sound := r.token("sound", api.Grants{Admin: []string{"*"}})
@@ -201,35 +236,62 @@ func cutOffStore(t *testing.T, fromLeaderToo bool) (r *rig, _, _ string, shows f
 	tern(t, "store", "--name", "cut-off", "--dir", t.TempDir(), "--domain", "far", "--listen", listen, "--http", site, "--pprof",
 		"--advertise", advertised, "--certs", first.Argv[slices.Index(first.Argv, "--certs")+1],
 		"--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
-	shows = func(token, page string) bool {
-		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+site+page, nil)
-		r.must(err)
-		request.Header.Set("Authorization", "Bearer "+token)
-		response, err := new(http.Transport{TLSClientConfig: leaked.TLS, DisableKeepAlives: true}).RoundTrip(request)
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	}
+	v = viewerOf(r, site, leaked)
 	eventually(t, "the node shows its pages", func() bool {
-		return shows("", "/healthz") && shows(leaked.Token, "/metrics") && shows(sound.Token, "/debug/pprof/")
+		return v.shows("", "/healthz") && v.shows(leaked.Token, "/metrics") && v.shows(sound.Token, "/debug/pprof/")
 	})
-	return r, leaked.Token, sound.Token, shows
+	return r, leaked.Token, sound.Token, v
 }
 
 func TestBugAStorageNodeThatMissesEtcdShowsItsPagesToARevokedToken(t *testing.T) {
-	r, leaked, sound, shows := cutOffStore(t, false)
+	r, leaked, sound, v := cutOffStore(t, false)
 	r.must(r.client.RevokeToken(r.ctx, "leaked"))
-	equal(t, "whether the revoked token is shown the metrics", shows(leaked, "/metrics"), false)
+	equal(t, "whether the revoked token is shown the metrics", v.shows(leaked, "/metrics"), false)
 	if t.Failed() {
 		return
 	}
 	r.kill("master-1") // Or the node would soon learn etcd's own address, and go round the cut.
-	eventually(t, "the node, which may have missed a revocation, hides its profiles", func() bool { return !shows(sound, "/debug/pprof/") })
-	equal(t, "whether a sound token is shown the metrics", shows(sound, "/metrics"), true)
+	eventually(t, "the node, which may have missed a revocation, hides its profiles", func() bool { return !v.shows(sound, "/debug/pprof/") })
+	equal(t, "a sound token's metrics", v.metrics(sound), "tern_healthy")
 }
 
+// B453.
 func TestBugAStorageNodeThatHearsNobodyShowsItsMetricsToARevokedToken(t *testing.T) {
-	r, leaked, _, shows := cutOffStore(t, true)
+	r, leaked, _, v := cutOffStore(t, true)
 	r.must(r.client.RevokeToken(r.ctx, "leaked"))
-	if shows(leaked, "/metrics") {
-		testkit.KnownBug(t, 453)("the revoked token is shown the metrics")
+	equal(t, "whether the revoked token is shown the metrics", v.shows(leaked, "/metrics"), false)
+	equal(t, "whether it is shown the profiles", v.shows(leaked, "/debug/pprof/"), false)
+}
+
+// B453. The masters' etcd is frozen, so questions to it hang.
+func TestWithoutAQuorumEveryNodeGivesATokenOnlyItsHealth(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Masters: 3, Servers: 1})
+	scraper, admin := r.token("scraper", api.Grants{Monitor: true}), r.token("boss", api.Grants{Admin: []string{"*"}})
+	var viewers []viewer
+	for _, name := range []string{"master-3", "server-1", "store-1"} {
+		v := viewerOf(r, r.node(name).HTTP, scraper)
+		eventually(t, name+" shows its metrics", func() bool { return v.shows(scraper.Token, "/metrics") && v.shows(admin.Token, "/metrics") })
+		viewers = append(viewers, v)
+	}
+	for _, name := range []string{"master-1", "master-2"} {
+		r.must(r.Signal(name, syscall.SIGSTOP))
+	}
+	time.Sleep(access.StaleAfter + time.Second) // The signals take a moment.
+	var scrapes sync.WaitGroup
+	for _, v := range viewers {
+		for _, token := range []string{scraper.Token, admin.Token, "tern_unknown"} {
+			scrapes.Go(func() {
+				if got := v.metrics(token); got != "tern_healthy" {
+					t.Errorf("%s gives %.80q", v.site, got)
+				}
+			})
+		}
+	}
+	scrapes.Wait()
+	for _, name := range []string{"master-1", "master-2"} {
+		r.must(r.Signal(name, syscall.SIGCONT))
+	}
+	for _, v := range viewers {
+		eventually(t, v.site+" shows its metrics again", func() bool { return v.shows(scraper.Token, "/metrics") })
 	}
 }

@@ -152,7 +152,7 @@ func TestATokenFollowsItsTablesNameAndNeedsNoMaster(t *testing.T) {
 	r.must(r.Signal("master-1", syscall.SIGSTOP))
 	time.Sleep(2 * time.Second) // For every node's question about tokens to be stuck.
 	use()
-	if _, body := r.visit(r.node("server-1"), unused, "GET /metrics"); !strings.Contains(body, "tern_certificate_expiry") {
+	if _, body := r.visit(r.node("server-1"), unused, "GET /metrics"); !strings.Contains(body, "tern_healthy") { // After 5 s that is all.
 		t.Errorf("without a master, a new connection got %.200s", body)
 	}
 }

@@ -33,10 +33,14 @@ func (n *node) serveHTTP(ctx context.Context) error {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
-	metrics.AtScrape(n.metrics, func(report metrics.Report) {
-		report("tern_healthy", "1 if /healthz says ok, or else 0.", metrics.Flag(n.isHealthy()))
-	})
-	n.site.Handle("GET /metrics", promhttp.HandlerFor(prometheus.GathererFunc(n.gather), promhttp.HandlerOpts{}))
+	health := prometheus.NewRegistry()
+	for _, registry := range []*prometheus.Registry{n.metrics, health} {
+		metrics.AtScrape(registry, func(report metrics.Report) {
+			report("tern_healthy", "1 if /healthz says ok, or else 0.", metrics.Flag(n.isHealthy()))
+		})
+	}
+	n.site.HealthMetrics = promhttp.HandlerFor(health, promhttp.HandlerOpts{})
+	n.site.Handle(pages.Metrics, promhttp.HandlerFor(prometheus.GathererFunc(n.gather), promhttp.HandlerOpts{}))
 	n.site.HandleFunc(pages.Health, n.healthz)
 	n.site.HandleFunc("GET /pages", n.site.List)
 	if n.Pprof {

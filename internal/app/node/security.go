@@ -128,9 +128,9 @@ const (
 )
 
 // vouch fails unless other nodes confirm a token that the node's own copy, which may be of any age, takes for an admin's.
-func (d *deputies) vouch(ctx context.Context, secret string) error {
+func (d *deputies) vouch(ctx context.Context, secret string, onlyLeader bool) error {
 	err := d.askLeader(ctx, secret)
-	if err == nil || errs.Is(err, errs.Unauthenticated) || errs.Is(err, errs.Denied) {
+	if err == nil || onlyLeader || errs.Is(err, errs.Unauthenticated) || errs.Is(err, errs.Denied) {
 		return err
 	}
 	return d.askServers(ctx, secret)

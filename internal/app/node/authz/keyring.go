@@ -26,8 +26,6 @@ const (
 	// refreshEvery is how long a revoked token may go on working. A watch would be
 	// quicker as a rule, but can fall behind by any amount and not tell.
 	refreshEvery = time.Second
-	// staleAfter outlasts an election in etcd.
-	staleAfter = 5 * time.Second
 	// refreshGap bounds how often bad tokens can make a node ask etcd.
 	refreshGap = 20 * time.Millisecond
 	// maxDoubts bounds the callers who wait for that.
@@ -108,13 +106,15 @@ func (k *Keyring) ask(ctx context.Context, name string, question func(context.Co
 
 // CheckFresh fails unless the copy of the tokens is recent, or can be made so.
 func (k *Keyring) CheckFresh(ctx context.Context) error {
-	if checked := k.checked.Load(); checked != nil && time.Since(*checked) < staleAfter {
-		return nil
-	}
-	if err := k.refresh(ctx); err != nil {
+	if !k.isFresh() && (k.refresh(ctx) != nil || !k.isFresh()) { // The answer may be to a question of long ago.
 		return errs.New(errs.Busy, "this node cannot tell whether the token has been revoked, since etcd does not answer: use a machine's certificate")
 	}
 	return nil
+}
+
+func (k *Keyring) isFresh() bool {
+	checked := k.checked.Load()
+	return checked != nil && time.Since(*checked) < access.StaleAfter
 }
 
 func (k *Keyring) load(ctx context.Context, reg *registry.Registry) (err error) {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/terntables/tern/internal/app/node/authz"
 	"github.com/terntables/tern/internal/base/errs"
@@ -20,6 +21,12 @@ import (
 
 // Health is the one page that is open to strangers.
 const Health = "GET /healthz"
+
+// Metrics is the page for monitors.
+const Metrics = "GET /metrics"
+
+// scrapePatience is how long a scrape waits for etcd to judge its token. Prometheus gives up after 10 s.
+const scrapePatience = 3 * time.Second
 
 // API begins the paths of the HTTP API. Its pages need access.Known, and bound their bodies themselves.
 const API = "/v1/"
@@ -31,7 +38,7 @@ const Confirmations = API + "writes/"
 // rights has the pages that are not for the cluster's admins alone. Each right is needed on access.All.
 // A page that asks only for access.Known must look at access.CallerOf itself.
 var rights = map[string]access.Right{
-	"GET /metrics": access.Monitor,
+	Metrics: access.Monitor,
 	// The console's page has no data, and its row browser shows each caller its own tables.
 	"GET /{$}":        access.Known,
 	"GET /assets/":    access.Known,
@@ -41,7 +48,7 @@ var rights = map[string]access.Right{
 }
 
 // underAnyName has the pages that show no row or key, and that a monitor may ask for under a name of its own.
-var underAnyName = map[string]bool{"GET /metrics": true, "GET /pages": true}
+var underAnyName = map[string]bool{Metrics: true, "GET /pages": true}
 
 // Site is a mux with a guard before it, and can list what it has.
 type Site struct {
@@ -50,9 +57,10 @@ type Site struct {
 	Certs   *certs.Folder // Nil without TLS, and then anyone may see anything.
 	Keyring *authz.Keyring
 	Log     *slog.Logger
-	// Vouch, once it is set, must accept a token for the operators' pages while the Keyring is stale, but for a monitor's metrics.
-	// Without it, a stale Keyring opens no page that is for admins.
-	Vouch atomic.Pointer[func(ctx context.Context, secret string) error]
+	// HealthMetrics has, as metrics, what Health tells anybody. It stands in for Metrics if a token cannot be checked.
+	HealthMetrics http.Handler
+	// Vouch, once it is set, can accept an admin's token while the Keyring is stale. With onlyLeader, no other node's copy counts.
+	Vouch atomic.Pointer[func(ctx context.Context, secret string, onlyLeader bool) error]
 
 	mux      http.ServeMux
 	patterns sync.Map
@@ -104,6 +112,8 @@ func (s *Site) guarded() http.Handler {
 				r.Body = upload{r.Body, r.Context().Value(visitKey{}).(*visit)}
 			}
 			s.mux.ServeHTTP(w, r)
+		case pattern == Metrics && errs.Is(err, errs.Busy): // To refuse would make every node look dead in an outage of the masters.
+			s.HealthMetrics.ServeHTTP(w, r)
 		case errs.Is(err, errs.Unauthenticated):
 			w.Header().Set("WWW-Authenticate", `Basic realm="Tern: any name, and a token for the password"`)
 			http.Error(w, err.Error(), http.StatusUnauthorized)
@@ -136,7 +146,13 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 	case s.Certs == nil:
 		return access.Caller{}, nil
 	}
-	caller, err := s.Keyring.Identify(r.Context(), r.TLS, Token(r))
+	ctx := r.Context()
+	if pattern == Metrics {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, scrapePatience)
+		defer cancel()
+	}
+	caller, err := s.Keyring.Identify(ctx, r.TLS, Token(r))
 	if err != nil {
 		return caller, err
 	}
@@ -146,17 +162,29 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 	} else if !listed {
 		right = access.Admin
 	}
-	// A scraper must still see the masters that are left when most are down.
-	scrapes := right == access.Monitor && caller.Token != nil && caller.Token.Monitor
-	if vouch := s.Vouch.Load(); caller.Token != nil && right != access.Known && !scrapes && (vouch != nil || right == access.Admin) {
-		if err := s.Keyring.CheckFresh(r.Context()); err != nil && (vouch == nil || (*vouch)(r.Context(), Token(r)) != nil) {
-			return caller, err
+	if caller.Token != nil && right != access.Known && caller.Check(right, access.All) == nil {
+		if stale := s.Keyring.CheckFresh(ctx); stale != nil {
+			if err := s.askOthers(r, caller, pattern, stale); err != nil {
+				return caller, err
+			}
 		}
-		if caller, err = s.Keyring.Identify(r.Context(), r.TLS, Token(r)); err != nil { // The copy may just have changed.
+		if caller, err = s.Keyring.Identify(ctx, r.TLS, Token(r)); err != nil { // The copy may just have changed.
 			return caller, err
 		}
 	}
 	return caller, caller.Check(right, access.All)
+}
+
+// askOthers returns stale unless other nodes take an admin's token, or know that it has been revoked.
+func (s *Site) askOthers(r *http.Request, caller access.Caller, pattern string, stale error) error {
+	vouch := s.Vouch.Load()
+	if vouch == nil || caller.Check(access.Admin, access.All) != nil {
+		return stale
+	}
+	if err := (*vouch)(r.Context(), Token(r), pattern == Metrics); err == nil || errs.Is(err, errs.Unauthenticated) {
+		return err
+	}
+	return stale
 }
 
 // Token returns the one that a visitor shows, or "".
