@@ -163,6 +163,9 @@ func (p planner) test(step string, pkg goPackage, t goTest) *job {
 			j.needs, j.env = append(j.needs, p.task("install_ingest"), plain), append(j.env, "TERN_INSTALLED=1", "TERN_NODE_BINARY="+path)
 		}
 	}
+	if strings.Contains(t.name, "SeaweedFS") && !slices.Equal(p.steps, []string{"test"}) {
+		j.needs, j.env = append(j.needs, p.task("fetch_seaweedfs")), append(j.env, "TERN_SEAWEEDFS="+filepath.Join(cacheDir(), "seaweedfs", "bin", "weed"))
+	}
 	if step == "alerts" {
 		j.needs, j.env = append(j.needs, p.task("fetch_prometheus"), p.task("install_mosquitto")), append(j.env, "TERN_INSTALLED=1")
 	}

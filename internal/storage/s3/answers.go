@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -42,7 +43,7 @@ func (c checkedAnswers) check(request *http.Request, answer *http.Response) erro
 	query := request.URL.Query()
 	switch {
 	case answer.StatusCode == http.StatusNotFound:
-		return decode(answer, "Error", new(struct{}))
+		return decode(answer, new(struct{}), "Error")
 	case answer.StatusCode/100 != 2:
 		return nil // It is a failure, whoever has sent it.
 	case query.Has("list-type"):
@@ -56,23 +57,23 @@ func (c checkedAnswers) check(request *http.Request, answer *http.Response) erro
 		}
 		return err
 	case request.Method == http.MethodPost && query.Has("uploads"):
-		return decode(answer, "InitiateMultipartUploadResult", new(struct{}))
+		return decode(answer, new(struct{}), "InitiateMultipartUploadResult")
 	}
-	for parameter, root := range documents {
+	for parameter, roots := range documents {
 		if query.Has(parameter) {
-			return decode(answer, root, new(struct{}))
+			return decode(answer, new(struct{}), roots...)
 		}
 	}
 	return nil // The end of an upload in parts, which is read back.
 }
 
-// documents has the root element of the answer to each of the other requests, by the parameter that marks it.
-var documents = map[string]string{
-	"delete":     "DeleteResult",
-	"lifecycle":  "LifecycleConfiguration",
-	"location":   "LocationConstraint",
-	"uploads":    "ListMultipartUploadsResult",
-	"versioning": "VersioningConfiguration",
+// documents has the root elements that may answer each of the other requests, by the parameter that marks it.
+var documents = map[string][]string{
+	"delete":     {"DeleteResult"},
+	"lifecycle":  {"LifecycleConfiguration"},
+	"location":   {"LocationConstraint", "CreateBucketConfiguration"}, // The second is SeaweedFS's.
+	"uploads":    {"ListMultipartUploadsResult"},
+	"versioning": {"VersioningConfiguration"},
 }
 
 // buffer returns an answer's body, and leaves it to be read again.
@@ -86,8 +87,8 @@ func buffer(answer *http.Response) ([]byte, error) {
 	return body, nil
 }
 
-// decode takes an answer that must be a whole XML document with a certain root.
-func decode(answer *http.Response, root string, into any) error {
+// decode takes an answer that must be a whole XML document with one of some roots.
+func decode(answer *http.Response, into any, roots ...string) error {
 	body, err := buffer(answer)
 	if err != nil {
 		return err
@@ -95,10 +96,10 @@ func decode(answer *http.Response, root string, into any) error {
 	for d := xml.NewDecoder(bytes.NewReader(body)); ; {
 		token, err := d.Token()
 		start, isElement := token.(xml.StartElement)
-		if isElement && start.Name.Local == root && d.DecodeElement(into, &start) == nil {
+		if isElement && slices.Contains(roots, start.Name.Local) && d.DecodeElement(into, &start) == nil {
 			return nil
 		} else if isElement || err != nil {
-			return fmt.Errorf("it is no XML document of the kind %s", root)
+			return fmt.Errorf("it is no XML document of the kind %s", roots[0])
 		}
 	}
 }
@@ -111,7 +112,7 @@ func (c checkedAnswers) checkListing(query url.Values, answer *http.Response) er
 		Contents                   []struct{ Key string }
 		CommonPrefixes             []struct{}
 	}
-	if err := decode(answer, "ListBucketResult", &listing); err != nil {
+	if err := decode(answer, &listing, "ListBucketResult"); err != nil {
 		return err
 	}
 	unescape := func(name string) string {

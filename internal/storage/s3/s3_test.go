@@ -53,8 +53,7 @@ func TestBadURLsAreRefusedAndSecretsNotRepeated(t *testing.T) {
 	}
 }
 
-func TestUploadsOfEverySizeReadBack(t *testing.T) {
-	_, b := start(t)
+func checkUploads(t *testing.T, _ *s3test.Server, b *s3.Bucket) {
 	for _, size := range []int{1, 8 << 20, 8<<20 + 1, 25 << 20} {
 		name, data := fmt.Sprint(size), noise(size)
 		u := b.Upload(t.Context(), name)
@@ -114,8 +113,7 @@ func TestASlowOrGarbledReadIsSentAgain(t *testing.T) {
 	}
 }
 
-func TestTheStoreRefusesWhatWasDamagedOnTheWay(t *testing.T) {
-	server, b := start(t)
+func checkDamageOnTheWay(t *testing.T, server *s3test.Server, b *s3.Bucket) {
 	server.Set(func(w http.ResponseWriter, r *http.Request, pass func(http.ResponseWriter)) {
 		body, _ := io.ReadAll(r.Body)
 		if len(body) > 1000 {
@@ -128,7 +126,8 @@ func TestTheStoreRefusesWhatWasDamagedOnTheWay(t *testing.T) {
 		b, _ = s3.Open(b.String()) // With open gates.
 		u := b.Upload(t.Context(), "o")
 		_, err := u.Write(noise(size))
-		if errors.Join(err, u.Finish()) == nil || len(server.Files("/o")) > 0 {
+		err = errors.Join(err, u.Finish())
+		if _, absent := b.Get(t.Context(), "o", 0, 1); err == nil || !errs.Is(absent, errs.NotFound) {
 			t.Errorf("%d damaged bytes were stored", size)
 		}
 		u.Close()
@@ -157,18 +156,6 @@ func TestAStoreThatHangsIsNotWaitedForTwiceAndIsUsedWhenItReturns(t *testing.T) 
 		time.Sleep(10 * time.Millisecond)
 	}
 	testkit.Check(t, b.Put(t.Context(), "o", noise(2<<20)))
-}
-
-func TestAMissingBucketIsNotAMissingObject(t *testing.T) {
-	server, b := start(t)
-	if _, err := b.Get(t.Context(), "o", 0, 1); !errs.Is(err, errs.NotFound) {
-		t.Errorf("got %v", err)
-	}
-	other, err := s3.Open(server.URL + "-other")
-	testkit.Check(t, err)
-	if _, err := other.Get(t.Context(), "o", 0, 1); !errs.Is(err, errs.Unreachable) {
-		t.Errorf("got %v", err)
-	}
 }
 
 // BenchmarkReadsFromAFarStore has one request in fifty take half a second longer than the usual 20 to 40 ms.

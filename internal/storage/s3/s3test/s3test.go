@@ -1,4 +1,4 @@
-// Package s3test runs a real S3 server, versitygw, for a test. In front of it is a
+// Package s3test runs a real S3 server, versitygw or SeaweedFS, for a test. In front of it is a
 // proxy by which the test can make it slow, deaf or wrong.
 package s3test
 
@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -46,7 +47,7 @@ var binary = sync.OnceValues(func() (string, error) {
 // Server has one bucket. It is stopped when its test ends.
 type Server struct {
 	URL string // Of the bucket.
-	Dir string // Where each of its objects is a file.
+	Dir string // Where each of its objects is a file. It is empty for SeaweedFS.
 
 	fault atomic.Pointer[period]
 }
@@ -73,30 +74,42 @@ func StartVersionable(t testing.TB) *Server {
 
 // SetVersioning takes "Enabled" or "Suspended".
 func (s *Server) SetVersioning(ctx context.Context, status string) error {
-	host := strings.TrimSuffix(strings.TrimPrefix(s.URL, "http://"), "/"+bucket)
-	client, err := minio.New(host, &minio.Options{Creds: credentials.NewStaticV4(keyID, Secret, "")})
+	client, err := s.client()
 	if err != nil {
 		return err
 	}
 	return client.SetBucketVersioning(ctx, bucket, minio.BucketVersioningConfiguration{Status: status})
 }
 
+func (s *Server) client() (*minio.Client, error) {
+	host := strings.TrimSuffix(strings.TrimPrefix(s.URL, "http://"), "/"+bucket)
+	return minio.New(host, &minio.Options{Creds: credentials.NewStaticV4(keyID, Secret, "")})
+}
+
 func start(t testing.TB, flags ...string) *Server {
 	t.Helper()
+	root := t.TempDir()
+	dir := filepath.Join(root, "objects", bucket)
+	socket, err := run(t, root, dir, flags)
+	if err != nil {
+		t.Fatal("starting versitygw:", err)
+	}
+	s := standBefore(t, "unix", socket)
+	s.Dir = dir
+	return s
+}
+
+// standBefore starts the proxy of a server, and sets the keys.
+func standBefore(t testing.TB, network, addr string) *Server {
 	for _, variable := range Env() {
 		name, value, _ := strings.Cut(variable, "=")
 		_ = os.Setenv(name, value) // Not t.Setenv: these never differ, and so do for parallel tests.
 	}
-	root := t.TempDir()
-	s := &Server{Dir: filepath.Join(root, "objects", bucket)}
-	socket, err := run(t, root, s.Dir, flags)
-	if err != nil {
-		t.Fatal("starting versitygw:", err)
-	}
-	dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) }
+	s := new(Server)
+	dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial(network, addr) }
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
-			r.SetURL(&url.URL{Scheme: "http", Host: "versitygw"})
+			r.SetURL(&url.URL{Scheme: "http", Host: "store"})
 			r.Out.Host = r.In.Host
 		},
 		Transport:    &http.Transport{MaxIdleConnsPerHost: 64, DialContext: dial},
@@ -132,23 +145,34 @@ func run(t testing.TB, root, dir string, flags []string) (socket string, _ error
 			return "", err
 		}
 	}
-	// The server ends when its input does, and so also if the test is killed.
-	cmd := exec.Command("sh", "-c", `"$@" & read -r _; kill -9 $!; wait`, "sh",
-		path, "--port", socket, "--access", keyID, "--secret", Secret, "--quiet", "--keep-alive", "posix", "--sidecar", sidecar)
-	cmd.Args = append(append(cmd.Args, flags...), filepath.Dir(dir))
+	argv := []string{path, "--port", socket, "--access", keyID, "--secret", Secret, "--quiet", "--keep-alive", "posix", "--sidecar", sidecar}
+	if err := launch(t, root, slices.Concat(argv, flags, []string{filepath.Dir(dir)})); err != nil {
+		return "", err
+	}
+	return socket, awaitListener("unix", socket)
+}
+
+// launch starts a server that ends when its input does, and so also if the test is killed.
+func launch(t testing.TB, home string, argv []string) error {
+	cmd := exec.Command("sh", append([]string{"-c", `"$@" & read -r _; kill -9 $!; wait`, "sh"}, argv...)...)
+	cmd.Dir, cmd.Env = home, []string{"HOME=" + home} // So it takes none of this machine's settings.
 	input, err := cmd.StdinPipe()
 	if err != nil {
-		return "", err
+		return err
 	}
 	if err := cmd.Start(); err != nil {
-		return "", err
+		return err
 	}
 	t.Cleanup(func() { _ = input.Close(); _ = cmd.Wait() })
+	return nil
+}
+
+func awaitListener(network, addr string) error {
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		if c, err := net.Dial("unix", socket); err == nil {
-			return socket, c.Close()
+		if c, err := net.Dial(network, addr); err == nil {
+			return c.Close()
 		} else if time.Since(began) > time.Minute {
-			return "", err
+			return err
 		}
 	}
 }
