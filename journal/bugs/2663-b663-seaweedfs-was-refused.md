@@ -17,6 +17,8 @@ Either root is taken for that one request. Listings and objects are checked as b
 `s3.TestBugARegionInABucketsConfigurationIsTaken` needs no SeaweedFS. `s3.TestSeaweedFSDoesAllThatABucketMust` and `e2e.TestSeaweedFSHoldsFilesABackupAndAnOffsiteCopy` run the real one.
 `s3.TestVersitygwDoesAllThatABucketMust` has the same checks. They include what were `TestUploadsOfEverySizeReadBack`, `TestTheStoreRefusesWhatWasDamagedOnTheWay` and `TestAMissingBucketIsNotAMissingObject`.
 
+The random listings found one more difference: asked to list after `logs`, SeaweedFS silently passes over `logs/`. Tern starts a listing only at a folder's start, after an object, after a volume's number in a flat folder, or after a name with `0` added, so it never asks that. `Page` now says so.
+
 The first writes to a new SeaweedFS hung for 15 s. Fewer volumes did not help: its master refuses to place data while it warms up. The tests wait for that.
 
 ## Cost

@@ -82,6 +82,9 @@ func checkListings(t *testing.T, _ *s3test.Server, b *s3.Bucket) {
 		cut := r.IntN(len(name) + 1)
 		folder := name[:strings.LastIndexByte(name[:cut], '/')+1]
 		after, limit := name[len(folder):cut+r.IntN(len(name)-cut+1)], 1+r.IntN(300)
+		if strings.HasPrefix(name, folder+after+"/") || folder+after == "logs/1" { // See Page.
+			after += "/"
+		}
 		var want []s3.Object
 		for _, name := range names {
 			if rest, within := strings.CutPrefix(name, folder); within && rest > after && len(want) < limit {
