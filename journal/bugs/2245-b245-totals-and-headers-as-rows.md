@@ -27,3 +27,7 @@ Both files have the same bytes, so any rule gives them one result. To refuse bot
 ## Cost
 
 The numbers of a file without times are parsed once more. A row without a time that is named `total` or `mean` needs `--all-data`.
+
+## Verdict
+
+It is no fault, and a stated limit. See [the attempts to refute that](../1142-four-arguments-that-nothing-can-be-done.md).

@@ -29,3 +29,7 @@ Two system calls for each 3,500 bytes of CSV, and one more for each other write 
 Tern's own fault was that `tern import` stored the cut value: 120 became 12. Under an export's exact header, a last line without its end is now an error, and is not stored. That holds with `--key` too.
 The prototype refused it in any file with a line for each cell, but Tern writes no other order or separator, so those files are people's, and often lack the end.
 `transfer.TestBugACutExportStoresNoCutValue` cuts an export after every byte.
+
+## Verdict
+
+The HTTP half is no fault, and a stated limit. See [the attempts to refute that](../1142-four-arguments-that-nothing-can-be-done.md).

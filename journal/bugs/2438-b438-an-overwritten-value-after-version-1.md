@@ -22,3 +22,7 @@ A second reader tried gaps in the files' numbers as evidence. A gap shows that a
 ## Cost
 
 Only an upgrade from cluster version 1 whose watermark is over five minutes ahead of the clocks is affected.
+
+## Verdict
+
+It is a stated limit. See [the attempts to refute that](../1142-four-arguments-that-nothing-can-be-done.md).

@@ -19,3 +19,7 @@ None yet, and none was built. No cell may be hidden by a time that etcd lacks, s
 ## Cost
 
 None.
+
+## Verdict
+
+The lateness is a stated limit. The wait of a read stays open, as a stall, with the same test. See [the attempts to refute that](../1142-four-arguments-that-nothing-can-be-done.md).

@@ -296,3 +296,15 @@ func TestAWaitingMasterTellsTheHolderOfATokenWhy(t *testing.T) {
 	r.must(os.RemoveAll(r.node("master-1").Dir))
 	hear("its folder is empty")
 }
+
+// A client sends each row to its tablet's server, so it must know where tablets begin.
+func TestAWriteOnlyTokenSeesTheKeysAtWhichTabletsBegin(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	r.must(r.client.Split(r.ctx, rigTable, []byte("truck-7")))
+	writer := r.connectAs(r.token("writer", api.Grants{Write: []string{rigTable}}))
+	tablets, err := writer.Tablets(r.ctx, rigTable)
+	r.must(err)
+	equal(t, "where the last tablet begins", string(tablets[len(tablets)-1].Start), "truck-7")
+	_, err = writer.Table(rigTable).Get(r.ctx, []byte("truck-7"))
+	equal(t, "whether a read is denied", errors.Is(err, api.ErrDenied), true)
+}

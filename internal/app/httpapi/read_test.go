@@ -1,8 +1,13 @@
 package httpapi
 
 import (
-	"encoding/csv"
+	"bufio"
+	"bytes"
 	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -65,12 +70,43 @@ func TestOnlyARowThatIsTooWideToHoldIsSentInPieces(t *testing.T) {
 	}
 }
 
-// If the network fails, a connection can end after any byte that was sent.
-func TestBugCSVThatIsCutWithinAPieceParses(t *testing.T) {
-	line := string(rowtext.AppendCellCSV(nil, &cell.Cell{Row: []byte("k"), Family: []byte("f"), Value: []byte("120")}))
-	for end := 1; end < len(line)-1; end++ {
-		if _, err := csv.NewReader(strings.NewReader(rowtext.CellHeader + line[:end])).ReadAll(); err == nil {
-			testkit.KnownBug(t, 352)("the cut line %q parses", line[:end])
+// If the network fails, a connection can end after any byte. The text may then be that of a smaller table, and only HTTP shows the break.
+func TestHTTPShowsEveryCutOfAnAnswerInCSV(t *testing.T) {
+	line := rowtext.AppendCellCSV(nil, &cell.Cell{Row: []byte("k"), Family: []byte("f"), Value: []byte("120")})
+	for _, lines := range []int{2, pieceBytes/len(line) + 2} { // With a length, and in chunks.
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			a := &answer{call: newCall(r.Context()), to: w, contentType: csvType, streams: true, text: []byte(rowtext.CellHeader)}
+			var err error
+			for range lines {
+				a.text = append(a.text, line...)
+				err = errors.Join(err, a.sendIfFull())
+			}
+			if err := a.finish(err); err != nil {
+				t.Error(err)
+			}
+		}))
+		defer server.Close()
+		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", server.Listener.Addr().String())
+		testkit.Check(t, err)
+		defer func() { _ = conn.Close() }()
+		_, err = io.WriteString(conn, "GET / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+		testkit.Check(t, err)
+		sent, err := io.ReadAll(conn)
+		testkit.Check(t, err)
+
+		whole, cutValues := rowtext.CellHeader+strings.Repeat(string(line), lines), 0
+		for end := len(sent); end > len(sent)-4*len(line); end-- {
+			response, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(sent[:end])), nil)
+			testkit.Check(t, err)
+			text, err := io.ReadAll(response.Body)
+			_ = response.Body.Close()
+			if (err == nil) != (end == len(sent)) || err == nil && string(text) != whole {
+				t.Errorf("%d of %d bytes gave %v", end, len(sent), err)
+			}
+			if bytes.HasSuffix(text, []byte(",12")) {
+				cutValues++
+			}
 		}
+		testkit.Equal(t, "whether a cut fell within a value", cutValues > 0, true)
 	}
 }

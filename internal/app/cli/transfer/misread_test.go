@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/gateway/mapping"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // B376 and B489. Each text is a path to one writer, and bytes to another.
@@ -77,6 +78,7 @@ func TestBugACutExportStoresNoCutValue(t *testing.T) {
 	newRig(t).checkMeanings(append(cases,
 		meaning{text: cellHeader + "\nk,f,a,1,12", key: "{key}", cause: "has no line end"},
 		meaning{text: "\ufeff" + cellHeader + "\r\nk,f,a,1,12", cause: "has no line end"},
+		meaning{text: rowtext.BucketHeader + "2027-01-08T09:00:00Z,1,2,2,2,1", key: "{time}", cause: "has no line end"},
 		meaning{text: "key;family;qualifier;timestamp;value\nk;f;a;1;12", values: "12"},
 		meaning{text: "key,f:a\nk,12", values: "12"})...)
 }

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 // maxRecordBytes has room for a full line and then the largest cell, at five bytes for each.
@@ -42,7 +44,7 @@ type cutter struct {
 	bareReturns bool // See findLineEnd.
 	// pipe says that the input also ends if its producer dies, perhaps in the middle of a line.
 	pipe bool
-	// exported says that it has had an export's header. Tern ends every line, so a last one without its end has been cut.
+	// exported says that it has had the header of an export or a series. Tern ends every line, so a last one without its end has been cut.
 	exported bool
 	// Once interrupt has ended, the end of the input is not believed: the same signal may
 	// have stopped its producer in the middle of a line. Once reading has, no more is read.
@@ -159,8 +161,9 @@ func (c *cutter) appendRecord(records []record, from, to int) []record {
 	r := record{from: c.afterMark(from), first: c.lines + 1, last: c.lines + c.joined}
 	r.to = r.from + len(bytes.TrimSuffix(bytes.TrimSuffix(c.pending[r.from:to], []byte("\n")), []byte("\r")))
 	c.lines, c.joined = r.last, 0
-	c.exported = c.exported || string(c.pending[r.from:r.to]) == cellHeader
-	if len(bytes.TrimLeft(c.pending[r.from:r.to], " \t\r")) == 0 {
+	line := c.pending[r.from:r.to]
+	c.exported = c.exported || string(line) == cellHeader || string(line) == strings.TrimSuffix(rowtext.BucketHeader, "\n")
+	if len(bytes.TrimLeft(line, " \t\r")) == 0 {
 		return records
 	}
 	return append(records, r)
