@@ -228,11 +228,12 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 		return err
 	}
 	defer program.stop()
-	var reach keys.Range
-	if before, ok := tg.BeforeAbandoned(request.Table, request.Ranges, request.Reverse); ok {
-		reach, request.Ranges = before, request.Ranges.Intersect(before)
-	} else if err := tg.AwaitAbandoned(ctx, request.Table, request.Ranges); err != nil {
+	reach, err := tg.Reach(ctx, request.Table, request.Ranges, request.Reverse)
+	if err != nil {
 		return err
+	}
+	if !reach.Equal(keys.Range{}) {
+		request.Ranges = request.Ranges.Intersect(reach)
 	}
 	first := request.Ranges[0].Start
 	if request.Reverse {

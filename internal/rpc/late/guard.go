@@ -36,6 +36,7 @@ type Guard struct {
 	mu        sync.Mutex // Guards the fields below.
 	cancelled map[Name]cancellation
 	weights   map[string]int // The sums of those, by token.
+	feedEnd   *feedEntry     // The latest cancellation.
 	swept     time.Duration
 	renewed   map[Name]renewal       // Of each request that is being followed.
 	early     map[Name]time.Duration // The latest Lapses of each that was confirmed before it came.
@@ -53,7 +54,7 @@ type renewal struct{ stop, wanted, lapses time.Duration }
 // NewGuard answers Ask, Cancel, Renew and Confirm. It asks runs whether a gateway's incarnation still holds its lease.
 func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 	g := &Guard{bootID: rand.Uint64() | 1, began: time.Now(), runs: runs, cancelled: map[Name]cancellation{}, renewed: map[Name]renewal{}}
-	g.early, g.weights = map[Name]time.Duration{}, map[string]int{}
+	g.early, g.weights, g.feedEnd = map[Name]time.Duration{}, map[string]int{}, new(feedEntry)
 	Ask.Handle(calls, func(context.Context, *rpc.None) (*ClockSample, error) { return new(g.Read()), nil })
 	Cancel.Handle(calls, func(ctx context.Context, t *Validity) (*rpc.None, error) { return nil, g.Cancel(ctx, t.BootID, t.Name) })
 	Renew.Handle(calls, func(_ context.Context, t *Validity) (*rpc.None, error) { return nil, g.Renew(t) })
@@ -74,6 +75,31 @@ func (g *Guard) Elapsed() time.Duration { return time.Since(g.began) }
 
 // Cancellations counts the attempts that have ever been cancelled.
 func (g *Guard) Cancellations() uint64 { return g.cancellations.Load() }
+
+// CancelFeed yields the names of cancelled attempts, in order. It keeps in memory those that it has yet to yield.
+// It is not safe for concurrent use.
+type CancelFeed struct{ last *feedEntry }
+
+type feedEntry struct {
+	name Name
+	next atomic.Pointer[feedEntry]
+}
+
+// CancelFeed returns a feed of the attempts that are cancelled from now on.
+func (g *Guard) CancelFeed() CancelFeed {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return CancelFeed{g.feedEnd}
+}
+
+// Next reports false if there is no further cancellation yet. The zero CancelFeed never has one.
+func (f *CancelFeed) Next() (Name, bool) {
+	if f.last == nil || f.last.next.Load() == nil {
+		return Name{}, false
+	}
+	f.last = f.last.next.Load()
+	return f.last.name, true
+}
 
 // Arrive counts the arrival of tablets, before they serve. Check must be given the result for every write to them.
 func (g *Guard) Arrive() uint64 { return g.assignmentEpoch.Add(1) }
@@ -106,6 +132,9 @@ func (g *Guard) cancelRequest(ctx context.Context, names []Name, room int) error
 		}
 		g.cancelled[n] = c
 		g.weights[token] += c.weight
+		entry := &feedEntry{name: n}
+		g.feedEnd.next.Store(entry)
+		g.feedEnd = entry
 		g.cancellations.Add(1)
 	}
 	return nil
@@ -132,14 +161,7 @@ func (g *Guard) Check(t *Validity, arrived uint64) error {
 	if t == nil {
 		return nil
 	}
-	g.mu.Lock()
-	_, cancelled := g.cancelled[t.Name]
-	renewed, until := g.renewed[t.Name], t.Name.Until
-	if t.Lapses != 0 {
-		until = min(until, max(t.Lapses, renewed.lapses))
-	}
-	until = max(until, renewed.stop)
-	g.mu.Unlock()
+	until, cancelled := g.state(t)
 	switch {
 	case t.BootID != g.bootID:
 		return overdue("was made before this node started")
@@ -153,4 +175,24 @@ func (g *Guard) Check(t *Validity, arrived uint64) error {
 		return errs.New(errs.Busy, "the request came through a server that has lost its lease, and was not applied: try again")
 	}
 	return nil
+}
+
+// End returns the Elapsed at which an attempt runs out, with the renewals that have come so far. It is zero if Check refuses the attempt.
+func (g *Guard) End(t *Validity) time.Duration {
+	until, cancelled := g.state(t)
+	if cancelled || g.Check(t, 0) != nil {
+		return 0
+	}
+	return until
+}
+
+func (g *Guard) state(t *Validity) (until time.Duration, cancelled bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	_, cancelled = g.cancelled[t.Name]
+	renewed, until := g.renewed[t.Name], t.Name.Until
+	if t.Lapses != 0 {
+		until = min(until, max(t.Lapses, renewed.lapses))
+	}
+	return max(until, renewed.stop), cancelled
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/commit"
 )
 
 // saturated is a machine with no idle core.
@@ -106,7 +108,7 @@ func TestRelayedWritesToAFloodedTableAreBulkWork(t *testing.T) {
 		const flooded, other ids.Table = 7, 8
 		ended, end := context.WithCancel(t.Context())
 		end() // So each delivery is refused once it has had its turn.
-		tg := &Group{ctx: ended, Config: Config{Scheduler: workclass.NewScheduler(saturated{}), Late: new(late.Guard)}}
+		tg := &Group{ctx: ended, Config: Config{Scheduler: workclass.NewScheduler(saturated{}), Late: new(late.Guard)}, commits: commit.New(commit.Config{Log: new(wal.Writer)})}
 		tg.totals.Store(&totals{flooded: []ids.Table{flooded}})
 		var cells block.Block
 		for range 1000 {

@@ -17,6 +17,7 @@ import (
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/commit"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 )
 
@@ -48,7 +49,7 @@ type recentDrop struct {
 	at      time.Time
 }
 
-// noteDrop needs Group.mu.
+// noteDrop needs the commit lock.
 func (tab *tabletState) noteDrop(rows keys.Range, arrived uint64) {
 	for len(tab.recentDrops) >= maxRecentDrops || len(tab.recentDrops) > 0 && time.Since(tab.recentDrops[0].at) > recentFor {
 		tab.arrived = max(tab.arrived, tab.recentDrops[0].arrived)
@@ -57,7 +58,7 @@ func (tab *tabletState) noteDrop(rows keys.Range, arrived uint64) {
 	tab.recentDrops = append(tab.recentDrops, recentDrop{keys.Range{Start: bytes.Clone(rows.Start), End: bytes.Clone(rows.End)}, arrived, time.Now()})
 }
 
-// lastArrival needs Group.mu.
+// lastArrival needs the commit lock.
 func (tab *tabletState) lastArrival() uint64 {
 	if n := len(tab.recentDrops); n > 0 {
 		return tab.recentDrops[n-1].arrived
@@ -66,13 +67,13 @@ func (tab *tabletState) lastArrival() uint64 {
 }
 
 // arrivalFor returns the arrival against which an attempt to write some cells is to be checked. It refuses them
-// if a drop of their rows is waiting. The validity may be nil. It needs Group.mu.
-func (tab *tabletState) arrivalFor(cells *block.Block, indexes []int32, validity *late.Validity) (uint64, error) {
+// if a drop of their rows is waiting. epoch is the attempt's assignment epoch. It needs the commit lock.
+func (tab *tabletState) arrivalFor(cells *block.Block, indexes []int32, epoch uint64) (uint64, error) {
 	if tab.blocked != nil && tab.blocked.refuses(cells, indexes) {
 		return 0, errBeingDropped
 	}
 	for _, d := range slices.Backward(tab.recentDrops) {
-		if validity == nil || d.arrived <= validity.AssignmentEpoch {
+		if d.arrived <= epoch {
 			break
 		} else if time.Since(d.at) > recentFor || slices.ContainsFunc(indexes, func(i int32) bool { return d.rows.Contains(cells.Row(int(i))) }) {
 			return d.arrived, nil
@@ -99,7 +100,6 @@ type waitingDrop struct {
 	version  uint64 // As in control.Order.
 	validity *late.Validity
 	written  time.Duration // That of its tablet, when its rows were blocked.
-	flight   *flight       // Nil until it is about to be committed.
 
 	err   error // Nil if it was carried out. Whoever takes it from the tablet sets this, and then closes ended.
 	ended chan struct{}
@@ -156,7 +156,7 @@ func (tg *Group) DropRows(ctx context.Context, o *control.Order) (done []int, fa
 	tablets := slices.Clone(o.Tablets)
 	drops := make([]*waitingDrop, len(tablets))
 	var cooldown time.Duration
-	tg.mu.Lock()
+	tg.commits.Lock()
 	for i := range tablets {
 		at := &tablets[i]
 		if tab := tg.tablets(at.Table).holding(at.Range.Start); tab != nil && o.ByRange {
@@ -169,7 +169,7 @@ func (tg *Group) DropRows(ctx context.Context, o *control.Order) (done []int, fa
 			cooldown = max(cooldown, time.Until(tab.cooldownEnds))
 		}
 	}
-	tg.mu.Unlock()
+	tg.commits.Unlock()
 	if failure = backoff.Sleep(ctx, cooldown); failure == nil {
 		_, failure = tg.each(ctx, tablets, func(batch []*tabletState) error { return tg.commitDrops(ctx, batch) })
 	}
@@ -192,8 +192,8 @@ func (tg *Group) DropRows(ctx context.Context, o *control.Order) (done []int, fa
 
 // withdraw takes back the drops that still wait, and puts nil in their places.
 func (tg *Group) withdraw(drops []*waitingDrop) []*waitingDrop {
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	for i, d := range drops {
 		if d == nil {
 			continue
@@ -207,7 +207,7 @@ func (tg *Group) withdraw(drops []*waitingDrop) []*waitingDrop {
 
 // takeDrops returns the drops that a locked tablet can carry out now. It ends those that it refuses.
 func (tg *Group) takeDrops(tab *tabletState) (taken []*waitingDrop) {
-	tg.mu.Lock()
+	tg.commits.Lock()
 	var waiting []*waitingDrop
 	if !time.Now().Before(tab.cooldownEnds) { // Otherwise they came during the last commit. The master orders them again.
 		tab.waitingDrops = slices.DeleteFunc(tab.waitingDrops, func(d *waitingDrop) bool {
@@ -219,7 +219,7 @@ func (tg *Group) takeDrops(tab *tabletState) (taken []*waitingDrop) {
 		})
 	}
 	tab.drops.follow(tab.Row().Epoch, tab.Row().Ticket)
-	tg.mu.Unlock()
+	tg.commits.Unlock()
 	then := tab.Data.Contents()
 	for _, d := range waiting {
 		if tab.Row().AlteredSince(d.version) {
@@ -253,11 +253,9 @@ const senderPoll = 5 * time.Millisecond
 
 var errBeingDropped = errs.New(errs.Busy, "a row is about to be dropped: try again")
 
-// refuses needs Group.mu.
+// refuses needs the commit lock.
 func (w *blockedRange) refuses(cells *block.Block, indexes []int32) bool {
-	found := slices.ContainsFunc(indexes, func(i int32) bool {
-		return slices.ContainsFunc(w.rows, func(r keys.Range) bool { return r.Contains(cells.Row(int(i))) })
-	})
+	found := slices.ContainsFunc(indexes, func(i int32) bool { return w.rows.Contains(cells.Row(int(i))) })
 	if found && w.firstRefusal.IsZero() {
 		w.firstRefusal = time.Now()
 	}
@@ -266,8 +264,8 @@ func (w *blockedRange) refuses(cells *block.Block, indexes []int32) bool {
 
 // withhold refuses writes to the rows of the drops, whose tablets are locked, until release is called.
 func (tg *Group) withhold(drops map[*tabletState][]*waitingDrop) (release func()) {
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	for tab, waiting := range drops {
 		if tab.written == 0 {
 			tab.written = tg.Late.Elapsed()
@@ -279,8 +277,8 @@ func (tg *Group) withhold(drops map[*tabletState][]*waitingDrop) (release func()
 		tab.blocked = &blockedRange{rows: keys.NewSet(rows...)}
 	}
 	return func() {
-		tg.mu.Lock()
-		defer tg.mu.Unlock()
+		tg.commits.Lock()
+		defer tg.commits.Unlock()
 		for tab := range drops {
 			tab.blocked = nil
 		}
@@ -337,10 +335,13 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 		drops[tab] = tg.takeDrops(tab)
 		all = append(all, drops[tab]...)
 	}
+	var endFlights func() // Nil until the drops are about to be committed.
 	defer func() {
+		if endFlights != nil {
+			endFlights()
+		}
 		for _, d := range all {
 			d.end(cmp.Or(d.err, err))
-			tg.endFlight(d.flight)
 		}
 	}()
 	batch = slices.DeleteFunc(slices.Clone(batch), func(tab *tabletState) bool { return len(drops[tab]) == 0 })
@@ -387,11 +388,11 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 	// Reads go on while its caller waits. Nobody is told of the drop before they see it.
 	err = tg.whilePaused(batch, pausing{commit: func(revisions []maintenance.Revision, _ *attempt) error {
 		// Writes have stopped, so any that is made after the terms run out follows the drop.
+		if endFlights == nil {
+			endFlights = tg.commits.BeginDrops(flightsOf(wanted))
+		}
 		overdue := false
 		for _, d := range wanted {
-			if !d.cancels && d.flight == nil {
-				d.flight = tg.addFlight(&flight{table: d.at.Table, terms: termsOf(d.validity), drop: d})
-			}
 			d.err = tg.Late.Check(d.validity, 0)
 			overdue = overdue || d.err != nil
 		}
@@ -416,17 +417,24 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 	return nil
 }
 
+func flightsOf(orders []*waitingDrop) (flights []commit.Drop) {
+	for _, d := range realDrops(orders) {
+		flights = append(flights, commit.Drop{Table: d.at.Table, Rows: d.rows.Intersect(d.at.Keys), Validity: d.validity})
+	}
+	return flights
+}
+
 func (tg *Group) noteDrops(drops []*waitingDrop) {
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	for _, d := range drops {
 		d.at.noteDrop(d.rows, tg.Late.Arrive())
 	}
 }
 
 func (tg *Group) rememberDrops(batch []*tabletState, committed map[*tabletState][]*waitingDrop) {
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	for _, tab := range batch {
 		tab.drops.add(committed[tab], tab.Row().Epoch)
 	}
@@ -434,8 +442,8 @@ func (tg *Group) rememberDrops(batch []*tabletState, committed map[*tabletState]
 
 // beginCooldown follows a drop whose pause began at a time. The wait of writes to blocked rows counts too.
 func (tg *Group) beginCooldown(batch []*tabletState, began time.Time) {
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	for _, tab := range batch {
 		stood := time.Since(began)
 		if first := tab.blocked.firstRefusal; !first.IsZero() {

@@ -11,7 +11,7 @@ import (
 // dropHistory has a tablet's latest drops of rows, and cancellations of drops. The tablet's row has only the highest ticket and the
 // epoch, by which any drop would void all that are on their way. With the history it voids them only in its own rows.
 //
-// It is changed under both Group.mu and the tablet's change lock. To lose it only costs those drops a new ticket.
+// It is changed under both the commit lock and the tablet's change lock. To lose it only costs those drops a new ticket.
 type dropHistory struct {
 	from, to  uint64     // Between these epochs, nothing but its drops has raised the tablet's.
 	forgotten ids.Ticket // The highest of any earlier drop.

@@ -3,10 +3,8 @@
 //
 // # Writing
 //
-// A write is appended to the log and applied to its tablets' memtables in one step,
-// under Group.mu, so memtables are in log order. It then waits for the log with no
-// lock held. Readers see only as far as the log is durable. If the log fails, the
-// whole group is abandoned, so nothing is ever undone.
+// A write is checked against its tablets and gathered into a record. Package commit appends that to the
+// log and applies it to the memtables in one step, and states what holds of the two.
 //
 // # Reading
 //
@@ -24,7 +22,8 @@
 //
 // # Where things are
 //
-//	a write        write.go, package admission, throttle.go, request.go, record.go, stamp.go, closed.go; txn.go and package rowlock if it must read first
+//	a write        write.go, package admission, throttle.go, request.go, record.go, stamp.go, closed.go, package commit;
+//	               txn.go and package rowlock if it must read first
 //	a read         read.go
 //	any change     layout.go has the tablets and their locks, change.go the commit, pause.go the gates
 //	on request     open.go and package recovery, orders.go, handover.go, split.go, drop.go
@@ -55,6 +54,7 @@ import (
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/wal"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/commit"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
@@ -97,12 +97,10 @@ type Group struct {
 	Config
 	ctx context.Context // Ends with the owner's incarnation.
 
-	// mu is the commit lock. It orders writes, and is held to change the layout
-	// or a gate. It is never held across I/O.
-	mu        sync.Mutex
+	// commits has the commit lock, which is also held to change the layout or a gate, and guards the fields down to flushedIn.
+	commits   *commit.Pipeline
 	layout    atomic.Pointer[layout]
 	stamps    recentStamps
-	history   late.History
 	claims    map[tabletID]bool     // The tablets, by start key, on their way into the layout.
 	departed  map[*tabletState]bool // The tablets that have left, and whose rows perhaps only the catalog's log has.
 	flushed   ids.Position          // No tablet needs the log up to here.
@@ -110,7 +108,6 @@ type Group struct {
 
 	rowLocks rowlock.Table
 	pauses   groupHistory
-	queue    late.Queue
 
 	admission   *admission.Controller
 	maintenance *maintenance.Manager
@@ -120,8 +117,7 @@ type Group struct {
 	reviews     reviewSchedule
 
 	rearranged   notify.Broadcast
-	flights      flights
-	waitingReads atomic.Int32 // Reads that are in AwaitReplay or AwaitAbandoned.
+	waitingReads atomic.Int32 // Reads that are in AwaitReplay or resolve.
 
 	advice     atomic.Pointer[Advice]
 	totals     atomic.Pointer[totals]
@@ -144,6 +140,13 @@ func New(ctx context.Context, c Config) *Group {
 		trimDue:  notify.NewSignal(),
 		reviews:  reviewSchedule{due: notify.NewSignal()},
 	}
+	tg.commits = commit.New(commit.Config{
+		Server: c.Owner.Name, Guard: c.Late, Log: c.Log, Unpadded: c.System,
+		Confirm: func() func(context.Context) error {
+			asked := c.Log.Confirm()
+			return func(ctx context.Context) error { return tg.confirmed(ctx, asked) }
+		},
+	})
 	tg.Env.Memtables.Limit = c.MemtableBytes
 	tg.admission = admission.New(admission.Config{
 		Server: c.Owner.Name, Log: c.Log, Memtables: &c.Env.Memtables,

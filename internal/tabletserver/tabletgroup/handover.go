@@ -117,9 +117,9 @@ func (tg *Group) settleOffer(revisions []maintenance.Revision) error {
 		tg.giveUp(err) // The receiver's claim could still land.
 		return errs.New(errs.Unknown, "%s does not know who has the tablets: %w", tg.Owner.Name, err)
 	}
-	tg.mu.Lock()
+	tg.commits.Lock()
 	tg.depart(claimed)
-	tg.mu.Unlock()
+	tg.commits.Unlock()
 	if len(claimed) < len(revisions) {
 		return errTooSlow
 	}

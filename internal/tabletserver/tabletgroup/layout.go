@@ -25,29 +25,29 @@ type tabletState struct {
 	maintenance.Tablet
 
 	// gate is nil while the tablet takes neither writes nor reads. It is set
-	// under Group.mu, to a new pointer each time, so a request that finds the same
+	// under the commit lock, to a new pointer each time, so a request that finds the same
 	// gate twice knows that nothing has happened to the tablet in between.
 	gate      atomic.Pointer[gate]
 	rewinding atomic.Bool // isBelowFloor has begun a rewind, which has not finished.
 	// leaving is set while the gate is shut for a commit.
 	leaving atomic.Pointer[leaving]
-	// logged is the last of its rows that the group's log was given, at loggedAt. Both are set under Group.mu.
+	// logged is the last of its rows that the group's log was given, at loggedAt. Both are set under the commit lock.
 	logged   atomic.Pointer[catalog.Row]
 	loggedAt ids.Position
-	// loggedStamp is the latest timestamp that a record of this group has carried, under Group.mu. A refused write raises only Clock.
+	// loggedStamp is the latest timestamp that a record of this group has carried, under the commit lock. A refused write raises only Clock.
 	loggedStamp int64
 	// arrived is from late.Guard.Arrive: since then no other server has had any of its keys, and no drop
-	// has begun but recentDrops. Both are guarded by Group.mu.
+	// has begun but recentDrops. Both are guarded by the commit lock.
 	arrived     uint64
 	recentDrops []recentDrop // Oldest first.
 	// written is a late.Guard.Elapsed after which none of its rows has been written, or zero if that is not known.
-	// Writes to the rows in blocked are refused. Both are guarded by Group.mu.
+	// Writes to the rows in blocked are refused. Both are guarded by the commit lock.
 	written time.Duration
 	blocked *blockedRange
 
 	// Writes touch nothing below: see prefetch.
 
-	// No drop is committed before cooldownEnds, and those that come meanwhile wait. Both are guarded by Group.mu.
+	// No drop is committed before cooldownEnds, and those that come meanwhile wait. Both are guarded by the commit lock.
 	cooldownEnds time.Time
 	waitingDrops []*waitingDrop
 	drops        dropHistory
@@ -117,7 +117,7 @@ func (tg *Group) statesOf(ts []*maintenance.Tablet) (batch []*tabletState) {
 
 func compareTablets(a, b *tabletState) int { return maintenance.Compare(&a.Tablet, &b.Tablet) }
 
-// openGate needs Group.mu, unless tab is not in the layout yet.
+// openGate needs the commit lock, unless tab is not in the layout yet.
 func (tab *tabletState) openGate() {
 	tab.gate.Store(&gate{families: sharedFamilies(tab.Row().Contents.Families), version: tab.Row().Schema})
 }
@@ -208,7 +208,7 @@ func (ts tablets) overlapping(r keys.Range) tablets {
 }
 
 // rearrange takes some tablets out of the layout and puts others in. The caller
-// holds tg.mu, and the change locks of those that go.
+// holds the commit lock, and the change locks of those that go.
 func (tg *Group) rearrange(out, in []*tabletState) {
 	next := maps.Clone(*tg.layout.Load())
 	changed := map[ids.Table]tablets{}
@@ -244,10 +244,10 @@ func (tg *Group) rearrange(out, in []*tabletState) {
 	tg.maintenance.Changed()
 }
 
-// replace is rearrange for a caller that does not hold tg.mu.
+// replace is rearrange for a caller that does not hold the commit lock.
 func (tg *Group) replace(out, in []*tabletState) {
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	tg.rearrange(out, in)
 }
 

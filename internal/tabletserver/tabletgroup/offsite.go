@@ -31,9 +31,9 @@ func (tg *Group) ServedState(ctx context.Context) (ServedState, error) {
 	}
 	confirmation := tg.Log.Confirm()
 	state := ServedState{Flushed: tg.flushedThrough()}
-	tg.mu.Lock()
+	tg.commits.Lock()
 	state.Through = tg.Log.Last()
-	tg.mu.Unlock()
+	tg.commits.Unlock()
 
 	var all []*tabletState
 	var read []ServedTablet
@@ -45,13 +45,13 @@ func (tg *Group) ServedState(ctx context.Context) (ServedState, error) {
 		row := tab.Row()
 		all, read = append(all, tab), append(read, ServedTablet{row, min(max(after, row.Replay.After), state.Through)})
 	}
-	tg.mu.Lock()
+	tg.commits.Lock()
 	for i, tab := range all {
 		if tab.gate.Load() != nil { // Or it may have passed its memtables on, or be another server's by now.
 			state.Tablets = append(read[:len(state.Tablets)], read[i])
 		}
 	}
-	tg.mu.Unlock()
+	tg.commits.Unlock()
 
 	if err := tg.Log.Wait(ctx, state.Through); err != nil {
 		return ServedState{}, err

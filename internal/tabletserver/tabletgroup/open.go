@@ -65,7 +65,7 @@ func (tg *Group) holdForReplay(row *catalog.Row) *tabletState {
 func (tg *Group) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*catalog.Row) *tabletState) (claimed []*tabletState, _ error) {
 	began := time.Now()
 	// Two claims of one row would be the same change, and both would succeed.
-	tg.mu.Lock()
+	tg.commits.Lock()
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row catalog.Row) bool {
 		id := tabletID{row.Table, string(row.Range.Start)}
 		if tg.claims[id] || len(tg.tablets(row.Table).overlapping(row.Range)) > 0 {
@@ -74,10 +74,10 @@ func (tg *Group) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*c
 		tg.claims[id] = true
 		return false
 	})
-	tg.mu.Unlock()
+	tg.commits.Unlock()
 	defer func() {
-		tg.mu.Lock()
-		defer tg.mu.Unlock()
+		tg.commits.Lock()
+		defer tg.commits.Unlock()
 		for _, row := range rows {
 			delete(tg.claims, tabletID{row.Table, string(row.Range.Start)})
 		}

@@ -107,14 +107,14 @@ func (tg *Group) Alter(ctx context.Context, tablets []wire.Location, table schem
 
 // Discard forgets a table whose rows have left the catalog.
 func (tg *Group) Discard(table ids.Table) error {
-	tg.mu.Lock()
+	tg.commits.Lock()
 	for claim := range tg.claims {
 		if claim.table == table {
-			tg.mu.Unlock()
+			tg.commits.Unlock()
 			return errs.New(errs.Busy, "%s is still opening tablets of the table", tg.Owner.Name)
 		}
 	}
-	tg.mu.Unlock()
+	tg.commits.Unlock()
 	batch := tg.statesOf(maintenance.LockCurrent(func() []*maintenance.Tablet { return stored(tg.tablets(table)) }))
 	defer unlock(batch)
 	tg.replace(batch, nil)

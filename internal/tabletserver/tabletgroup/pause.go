@@ -262,8 +262,8 @@ func (a *attempt) abandon(step string) {
 
 // stopWrites leaves locked tablets serving only reads. No write reaches them after it has returned.
 func (tg *Group) stopWrites(batch []*tabletState) {
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	for _, tab := range batch {
 		if open := tab.gate.Load(); open != nil {
 			tab.gate.Store(&gate{families: open.families, readOnly: true})
@@ -273,8 +273,8 @@ func (tg *Group) stopWrites(batch []*tabletState) {
 
 // shutGates is for tablets that take no writes, and whose rows are about to be given away or, if endsRuleVersion, to begin another rule version.
 func (tg *Group) shutGates(batch []*tabletState, endsRuleVersion bool) {
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	for _, tab := range batch {
 		tab.gate.Store(nil)
 		if !tg.System { // The rows of the catalog's own tablets take no room on the storage nodes.
@@ -290,8 +290,8 @@ func (tg *Group) shutGates(batch []*tabletState, endsRuleVersion bool) {
 // openGates makes locked tablets serve by their rows, or leave if those say so.
 // Had a row been left unsettled, the group would have ended, and serve nothing.
 func (tg *Group) openGates(batch []*tabletState) {
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	var released []*tabletState
 	for _, tab := range batch {
 		tab.leaving.Store(nil)

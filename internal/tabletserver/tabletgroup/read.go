@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/lsm/sstable"
@@ -15,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/storage/wal"
 	"github.com/terntables/tern/internal/tabletserver/split"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/commit"
 )
 
 // Snapshot is one tablet, with every write to it that had been acknowledged when
@@ -82,6 +84,41 @@ func (tg *Group) AwaitReplay(ctx context.Context, table ids.Table, key []byte, b
 	}
 }
 
+// AwaitAbandoned comes before a client's read. It waits for the changes to its rows whose callers may have returned without an outcome.
+func (tg *Group) AwaitAbandoned(ctx context.Context, table ids.Table, ranges []keys.Range) error {
+	doubt, err := tg.commits.Doubt(ctx, table, ranges, maxReadWait)
+	return tg.resolve(ctx, doubt, err)
+}
+
+// Reach is AwaitAbandoned for a scan, which can stop short instead of waiting. It returns the keys that the scan may read now.
+func (tg *Group) Reach(ctx context.Context, table ids.Table, ranges keys.Set, reverse bool) (keys.Range, error) {
+	doubt, err := tg.commits.Doubt(ctx, table, ranges, maxReadWait)
+	if doubt != nil {
+		before := keys.Range{End: doubt.Rows.Start}
+		if reverse {
+			before = keys.Range{Start: doubt.Rows.End}
+		}
+		if len(before.Start)+len(before.End) > 0 && len(ranges.Overlapping(before)) > 0 {
+			return before, nil
+		}
+	}
+	return keys.Range{}, tg.resolve(ctx, doubt, err)
+}
+
+// resolve waits a little for what commit.Pipeline.Doubt has returned.
+func (tg *Group) resolve(ctx context.Context, doubt *commit.Doubt, err error) error {
+	if doubt == nil && err == nil {
+		return nil
+	}
+	defer tg.waitingReads.Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, maxReadWait)
+	defer cancel()
+	if tg.waitingReads.Add(1) > maxWaitingReads || err != nil || tg.commits.Resolve(ctx, doubt) != nil {
+		return errs.New(errs.NotServing, "%s waits for an earlier change to these rows to be stored", tg.Owner.Name)
+	}
+	return nil
+}
+
 // Snapshot returns the tablet that holds key or, if before is set, the keys just
 // below it; key is then the end of a range. The snapshot must be closed.
 func (tg *Group) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, error) {
@@ -120,8 +157,8 @@ func (tg *Group) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, 
 
 // Arrival changes whenever the snapshot's keys come to this server, or some of them are dropped.
 func (s *Snapshot) Arrival() uint64 {
-	s.group.mu.Lock()
-	defer s.group.mu.Unlock()
+	s.group.commits.Lock()
+	defer s.group.commits.Unlock()
 	return s.held.lastArrival()
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/commit"
 )
 
 // share is one writer's entries in a relay's delivery.
@@ -51,8 +52,8 @@ func (tg *Group) WriteShares(
 	ctx context.Context, delivery *wire.SharedWrite, latest time.Duration, carry func(*wal.Carriage),
 ) (refused []int, logged wire.LogMark, _ error) {
 	came := tg.Late.Elapsed()
-	w := writes.Get().(*write)
-	defer tg.endWrite(w)
+	w := newWrite(tg)
+	defer w.end()
 	if err := w.cells.OpenWrite(delivery.Cells); err != nil || w.cells.Len() > cell.MaxMutations || w.cells.Size() > wire.MaxSharedBytes {
 		return nil, logged, errs.New(errs.Invalid, "malformed delivery: its cells are damaged, or too many")
 	}
@@ -74,20 +75,12 @@ func (tg *Group) WriteShares(
 		tg.Logger.Error("a relay has damaged cells, which their writers will send again: check the memory of the servers in this one's group")
 	}
 	w.time, w.closed = tg.writeTime(), tg.closedIn(w.table)
-	w.record.flight = tg.beginFlight(w.table, w.rowKeys, func(yield func(*late.Validity) bool) {
-		var validity late.Validity
-		for i := range shares {
-			if validity = shares[i].validity.Validity(); !yield(&validity) {
-				return
-			}
-		}
-	})
 
 	var carriage *wal.Carriage
 	if delivery.Carries {
 		carriage = new(wal.Carriage)
 	}
-	pos, err := tg.commitShares(ctx, w, shares, came, carriage)
+	pos, err := w.commitShares(ctx, shares, came, carriage)
 	if carriage.Wanted() {
 		carry(carriage)
 	}
@@ -132,32 +125,46 @@ func (w *write) divide(delivery *wire.SharedWrite) ([]share, error) {
 	return shares, nil
 }
 
-// commitShares is writeUnlocked for shares. It returns zero if it has refused them all.
-func (tg *Group) commitShares(ctx context.Context, w *write, shares []share, came time.Duration, carriage *wal.Carriage) (ids.Position, error) {
+// commitShares is commitPlain for shares. It returns zero if it has refused them all.
+func (w *write) commitShares(ctx context.Context, shares []share, came time.Duration, carriage *wal.Carriage) (ids.Position, error) {
 	troubled := func(s *share) bool {
 		return slices.ContainsFunc(s.entries, func(e entry) bool {
 			return e.err != nil || len(w.locked) > 0 && w.locked[string(w.cells.Row(e.from))]
 		})
 	}
-	return tg.writeUnlocked(ctx, w, func() bool { return refuseIf(shares, troubled) }, func() time.Duration { return 0 }, func() error {
-		if refuseIf(shares, func(s *share) bool { return !tg.mayCommit(w, s, came) }) {
-			return errRecordOutdated
-		}
-		w.record.carriage = carriage
-		return nil
+	rec, delivered := &w.record, &delivered{w, shares}
+	return w.commitPlain(ctx, func() bool { return refuseIf(shares, troubled) }, func() time.Duration { return 0 }, func() (ids.Position, error) {
+		rec.Carriage = carriage
+		return rec.commitBy(func(p *commit.Pipeline) (ids.Position, error) {
+			return p.CommitShares(&rec.Record, rec, delivered, came)
+		})
 	})
 }
 
-// mayCommit is checkValidity for a share. It needs tg.mu.
-func (tg *Group) mayCommit(w *write, s *share, came time.Duration) bool {
-	var arrived uint64
-	validity := s.validity.Validity()
-	for _, e := range s.entries {
-		its, err := w.record.tablets[e.tablet].arrivalFor(&w.cells, []int32{int32(e.from)}, &validity)
+// delivered implements commit.Shares.
+type delivered struct {
+	write  *write
+	shares []share
+}
+
+func (d *delivered) Len() int     { return len(d.shares) }
+func (d *delivered) Refuse(i int) { d.shares[i].refuse() }
+
+func (d *delivered) Share(i int) (*late.ShareValidity, []late.Row) {
+	if s := &d.shares[i]; !s.refused() {
+		return s.validity, s.rows
+	}
+	return nil, nil
+}
+
+func (d *delivered) Arrival(i int, epoch uint64) (arrived uint64, _ error) {
+	w := d.write
+	for _, e := range d.shares[i].entries {
+		its, err := w.record.tablets[e.tablet].arrivalFor(&w.cells, []int32{int32(e.from)}, epoch)
 		if err != nil {
-			return false
+			return 0, err
 		}
 		arrived = max(arrived, its)
 	}
-	return tg.Late.Check(&validity, arrived) == nil && tg.history.AddShare(&tg.queue, s.validity, came, s.rows)
+	return arrived, nil
 }

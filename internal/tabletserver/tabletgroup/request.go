@@ -13,7 +13,7 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
-	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/commit"
 )
 
 // pooledBytes is the size of the largest write whose memory is used again.
@@ -21,6 +21,8 @@ const pooledBytes = 4 << 20
 
 // write is a request on its way into the log.
 type write struct {
+	group   *Group
+	urgent  bool
 	table   ids.Table
 	encoded []byte
 	cells   block.Block
@@ -35,9 +37,8 @@ type write struct {
 	closed     closed
 	summer     wire.Summer
 
-	record  record          // The other entries that are accepted.
-	some    block.Block     // Their cells, unless those are all.
-	stamped []stampedColumn // Their puts that ask for the server's time.
+	record record      // The other entries that are accepted.
+	some   block.Block // Their cells, unless those are all.
 }
 
 type entry struct {
@@ -50,11 +51,19 @@ type entry struct {
 
 var writes = sync.Pool{New: func() any { return &write{locked: map[string]bool{}} }}
 
-func (w *write) recycle() {
-	if w.cells.Size() <= pooledBytes {
+// newWrite returns a write that must be ended.
+func newWrite(tg *Group) *write {
+	w := writes.Get().(*write)
+	w.group = tg
+	return w
+}
+
+// end is called when the write's call ends.
+func (w *write) end() {
+	if w.group.commits.Release(&w.record.Record) && w.cells.Size() <= pooledBytes {
 		w.cells.Reset()
-		w.encoded, w.pushedBack, w.closed = nil, nil, nil
-		w.record.reset(0, nil)
+		w.group, w.encoded, w.pushedBack, w.closed = nil, nil, nil, nil
+		w.record.reset(nil)
 		clear(w.locked)
 		writes.Put(w)
 	}
@@ -65,7 +74,7 @@ func (w *write) load(request *wire.WriteRequest) error {
 		return errs.New(errs.Invalid, "malformed write: %w", err)
 	}
 	w.table, w.encoded, w.entries = request.Table, request.Cells, w.entries[:0]
-	w.record.urgent = request.Urgent
+	w.urgent = request.Urgent
 	at, n := 0, w.cells.Len()
 	for _, size := range request.Entries {
 		leftOut := size < 0
@@ -91,9 +100,11 @@ func (w *write) load(request *wire.WriteRequest) error {
 var errLeftOut = errs.New(errs.Invalid, "the entry was not asked for")
 
 // classify finds each entry refused, locked or plain, and gathers the plain ones.
-func (w *write) classify(routes *router, notServing func() error) {
-	w.record.reset(w.table, routes.tablets)
-	w.record.notBefore = w.time.micros
+func (w *write) classify() {
+	routes := w.group.layout.Load().of(w.table)
+	w.record.reset(routes.tablets)
+	w.record.Table, w.record.Urgent = w.table, w.urgent
+	w.record.group, w.record.plainOf, w.record.notBefore = w.group, w, w.time.micros
 	w.route(routes)
 	var elsewhere error
 	// The client sends again what is refused for now. So a row's later entries must be refused with it, or they would be applied first.
@@ -115,7 +126,7 @@ func (w *write) classify(routes *router, notServing func() error) {
 			}
 		default:
 			if elsewhere == nil {
-				elsewhere = notServing()
+				elsewhere = w.group.notServing()
 			}
 			e.err = elsewhere
 		}
@@ -125,9 +136,8 @@ func (w *write) classify(routes *router, notServing func() error) {
 	}
 
 	// The client's bytes are logged as they came, unless they are padded beyond what was admitted.
-	whole = whole && len(w.locked) == 0 && len(w.encoded) <= w.cells.Size()+(w.cells.Len()+1)*cellOverheadBytes
+	whole = whole && len(w.locked) == 0 && len(w.encoded) <= w.cells.Size()+(w.cells.Len()+1)*commit.CellOverheadBytes
 	w.some.Reset()
-	w.stamped = w.stamped[:0]
 	for i, e := range w.entries {
 		from := e.from
 		if !whole {
@@ -214,7 +224,7 @@ func (w *write) check(e *entry, p *part) error {
 			w.locked[string(row)] = true
 		}
 	}
-	p.bytes += size + (e.to-e.from)*cellOverheadBytes
+	p.bytes += size + (e.to-e.from)*commit.CellOverheadBytes
 	return checkRowSize(size)
 }
 
@@ -225,10 +235,10 @@ func checkRowSize(size int) error {
 	return nil
 }
 
-// markLocked adds to w.locked the plain rows that a transaction has, if there are any. It needs Group.mu until the
-// record is committed. A transaction that locks a row meanwhile takes its snapshot under Group.mu, and so sees the record.
-func (w *write) markLocked(locks *rowlock.Table) (found bool) {
-	for row := range locks.InUse(w.table, w.record.cells) {
+// markLocked adds to w.locked the plain rows that a transaction has, if there are any. It needs the commit lock until the
+// record is committed. A transaction that locks a row meanwhile takes its snapshot under the commit lock, and so sees the record.
+func (w *write) markLocked() (found bool) {
+	for row := range w.group.rowLocks.InUse(w.table, w.record.Cells) {
 		w.locked[string(row)], found = true, true
 	}
 	return found

@@ -35,14 +35,15 @@ func rowRecord(row *catalog.Row) []byte {
 	return cells.Encode(logged.AppendHeader(nil), block.Fast)
 }
 
-// appendRow needs tg.mu.
+// appendRow needs the commit lock.
 func (tg *Group) appendRow(tab *tabletState, row *catalog.Row, record []byte) {
 	tab.logged.Store(row)
 	tab.loggedAt = tg.Log.Append(record)
 }
 
-// logRows has a tablet's row go into the log before the first write that rests on it. It needs tg.mu.
-func (tg *Group) logRows(rec *record) {
+// logRows has a tablet's row go into the log before the first write that rests on it. It needs the commit lock.
+func (rec *record) logRows() {
+	tg := rec.group
 	if tg.System {
 		return
 	}
@@ -75,9 +76,9 @@ func (tg *Group) logRowsInBackground() {
 // LogRows returns once the log has, durably, every row that the group had learned of or was claiming, or a later one.
 // The rows of tablets that have left are then in another log, or in the catalog's files. It fails if it cannot promise that.
 func (tg *Group) LogRows(ctx context.Context) error {
-	tg.mu.Lock()
+	tg.commits.Lock()
 	claiming := len(tg.claims) > 0
-	tg.mu.Unlock()
+	tg.commits.Unlock()
 	if claiming {
 		return errs.New(errs.Busy, "tablets are being claimed")
 	}
@@ -104,8 +105,8 @@ func (tg *Group) depart(batch []*tabletState) {
 
 // forgetDeparted is for tablets whose rows are in their receiver's log, or in the catalog's files.
 func (tg *Group) forgetDeparted(batch []*tabletState) {
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	for _, tab := range batch {
 		delete(tg.departed, tab)
 	}
@@ -113,9 +114,9 @@ func (tg *Group) forgetDeparted(batch []*tabletState) {
 
 // secureUnlogged comes after logRowsAfter. It has the catalog flushed if some row was left out, or is that of a departed tablet.
 func (tg *Group) secureUnlogged(ctx context.Context, leftOut bool) error {
-	tg.mu.Lock()
+	tg.commits.Lock()
 	departed := slices.Collect(maps.Keys(tg.departed))
-	tg.mu.Unlock()
+	tg.commits.Unlock()
 	if !leftOut && len(departed) == 0 {
 		return nil
 	}
@@ -146,7 +147,7 @@ func (tg *Group) logRowAfter(tab *tabletState, position ids.Position, room int64
 	var row *catalog.Row
 	var record []byte
 	for {
-		tg.mu.Lock()
+		tg.commits.Lock()
 		now := tab.Row()
 		done := tab.Gone || now == tab.logged.Load() && tab.loggedAt > position
 		if !done && int64(len(record)) > room {
@@ -157,7 +158,7 @@ func (tg *Group) logRowAfter(tab *tabletState, position ids.Position, room int64
 			done, appended = true, int64(len(record))
 		}
 		at = tab.loggedAt
-		tg.mu.Unlock()
+		tg.commits.Unlock()
 		if done {
 			return at, appended, leftOut
 		}
@@ -209,10 +210,10 @@ func (tg *Group) trim(last *renewal) error {
 // flushedThrough returns the last position of the log that no tablet needs.
 func (tg *Group) flushedThrough() ids.Position {
 	// Every record up to here has been applied, to a tablet of this layout.
-	tg.mu.Lock()
+	tg.commits.Lock()
 	last, current, generation := tg.Log.Last(), tg.layout.Load(), tg.generation.Load()
 	known, stands := tg.flushed, tg.flushed == last || tg.flushedIn == generation
-	tg.mu.Unlock()
+	tg.commits.Unlock()
 	if stands {
 		return known
 	}
@@ -225,8 +226,8 @@ func (tg *Group) flushedThrough() ids.Position {
 		}
 	}
 	// A tablet that has split since has passed its buffers on.
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	if tg.layout.Load() == current {
 		tg.flushed = max(tg.flushed, through)
 		if through < last {

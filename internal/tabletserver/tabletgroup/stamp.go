@@ -5,7 +5,6 @@ import (
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
@@ -18,12 +17,12 @@ var sharedLead = clock.MaxOffset.Microseconds()
 // now returns the time from which timestamps are chosen.
 func (tg *Group) now() clock.Instant { return tg.Clock.Now() }
 
-// commitStamped is commit for a record in which some put asks for the server's time.
+// chooseStamp is for a record in which some put asks for the server's time. It needs the commit lock.
 //
 // A record has one timestamp, and raises the sequence of each of its tablets to that, here and in a recovery.
 // So a tablet that is far ahead shares no record in which it is stamped: see Row.stampFor.
-func (tg *Group) commitStamped(rec *record) ids.Position {
-	now := tg.now()
+func (rec *record) chooseStamp() {
+	now := rec.group.now()
 	now.Micros = max(now.Micros, rec.notBefore)
 	stamp := now.Micros - now.Micros%1000
 	for i := range rec.parts {
@@ -31,7 +30,7 @@ func (tg *Group) commitStamped(rec *record) ids.Position {
 			stamp = max(stamp, p.Clock.Next(now))
 		}
 	}
-	return tg.append(rec, stamp, now)
+	rec.stamp, rec.now = stamp, now
 }
 
 // writeTime is the cluster's time when a write began. The write is checked against its record, and gets no
@@ -102,8 +101,8 @@ func (r Row) stampFor(ctx context.Context, cells []cell.Cell) (stamp int64, sequ
 			stamp = c.Timestamp - c.Timestamp%1000 + 1000
 		}
 	}
-	r.tx.group.mu.Lock()
-	defer r.tx.group.mu.Unlock()
+	r.tx.group.commits.Lock()
+	defer r.tx.group.commits.Unlock()
 	r.tab.Clock.Raise(stamp, r.tx.group.now())
 	return stamp, stamp > r.tab.loggedStamp, nil
 }
@@ -117,7 +116,7 @@ func (r Row) Follow(puts []cell.Cell) {
 		if c.Timestamp <= r.tx.time.micros+sharedLead || c.Timestamp > r.tab.Clock.Last() {
 			continue
 		}
-		tg.mu.Lock()
+		tg.commits.Lock()
 		if now := tg.now(); c.Timestamp > now.Micros+sharedLead {
 			// Only the sequence goes beyond its last, or a busy counter would take it further ahead.
 			if c.Timestamp += 1000 - c.Timestamp%1000; c.Timestamp > r.tab.Clock.Last() {
@@ -125,6 +124,6 @@ func (r Row) Follow(puts []cell.Cell) {
 			}
 			r.tx.raised = r.tx.raised || c.Timestamp > r.tab.loggedStamp
 		}
-		tg.mu.Unlock()
+		tg.commits.Unlock()
 	}
 }

@@ -40,7 +40,7 @@ func (tg *Group) awaitThrottles(ctx context.Context, rec *record, timeout func()
 		refusals[p.tabletState] = busy
 	}
 	if longest > 0 {
-		tg.admission.Delay(ctx, rec.cells.Size(), longest)
+		tg.admission.Delay(ctx, rec.Cells.Size(), longest)
 	}
 	return refusals
 }

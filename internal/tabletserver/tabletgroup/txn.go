@@ -17,6 +17,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/commit"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 	"github.com/terntables/tern/internal/tabletserver/update"
 )
@@ -27,9 +28,8 @@ import (
 // its own record is queued. So updates of one hot row share an fsync. The price
 // is that nothing it has read may be told to anyone before Commit succeeds.
 type Txn struct {
-	flight   *flight
-	validity *late.Validity // Of the request that it serves. Nil if that has none.
-	turn     *late.Turn     // Nil unless it serves a client.
+	attempt commit.Attempt // Zero unless it serves a client.
+	record  record
 
 	group  *Group
 	table  ids.Table
@@ -65,15 +65,15 @@ func (tg *Group) Update(
 	ctx context.Context, table ids.Table, row []byte, validity *late.Validity, fingerprint rowlock.Fingerprint,
 ) (_ *Txn, end func(), _ error) {
 	tg.Scheduler.NoteInteractive()
-	turn, err := tg.queue.Await(ctx, tg.Late, validity, []late.Row{late.RowOf(table, row)}, admission.MaxDelay)
+	attempt, err := tg.commits.Begin(ctx, validity, []late.Row{late.RowOf(table, row)}, admission.MaxDelay)
 	if err != nil {
 		return nil, nil, err
 	}
 	tx := tg.NewTxn(table)
-	tx.validity, tx.turn, tx.waiter.Fingerprint = validity, turn, fingerprint
+	tx.attempt, tx.waiter.Fingerprint = attempt, fingerprint
 	end = func() {
 		tx.Close()
-		turn.Leave()
+		attempt.Turn.Leave()
 	}
 	if err := tx.Lock(ctx, row); err != nil {
 		end()
@@ -97,8 +97,8 @@ func (tx *Txn) Lock(ctx context.Context, rows ...[]byte) error {
 		}
 		tx.locks = append(tx.locks, id)
 	}
-	tg.mu.Lock()
-	defer tg.mu.Unlock()
+	tg.commits.Lock()
+	defer tg.commits.Unlock()
 	for _, row := range rows {
 		if tab := tg.tablets(tx.table).holding(row); tab != nil && tab.writeGate() != nil && tx.opened[tab].view == nil {
 			tx.opened[tab] = opened{tab.gate.Load(), tab.Data.View(tablet.Latest)}
@@ -119,7 +119,7 @@ func (tx *Txn) unlock() {
 func (tx *Txn) Close() {
 	tg := tx.group
 	tx.unlock()
-	if tx.queued <= tg.Log.Durable() {
+	if tg.commits.Release(&tx.record.Record) {
 		tx.closeViews()
 		return
 	}
@@ -217,8 +217,8 @@ func (r Row) Now() int64 {
 
 // now also reports whether the tablet's sequence has chosen the time. It has not if it is ahead.
 func (r Row) now() (micros int64, sequenced bool) {
-	r.tx.group.mu.Lock()
-	defer r.tx.group.mu.Unlock()
+	r.tx.group.commits.Lock()
+	defer r.tx.group.commits.Unlock()
 	now := r.tx.group.now()
 	if now.Micros = max(now.Micros, r.tx.time.micros); r.tab.isAhead(now.Micros) {
 		return now.Micros - now.Micros%1000, false
@@ -227,7 +227,7 @@ func (r Row) now() (micros int64, sequenced bool) {
 }
 
 // Commit writes cells to the locked rows, all or none, and waits until they are
-// durable. With no cells it waits until what was read can be trusted.
+// durable. With no cells it waits until what was read can be trusted. It is called once.
 func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
 	tg := tx.group
 	if len(cells) > 0 {
@@ -241,12 +241,8 @@ func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
 		}
 		defer release()
 	}
-	if len(cells) > 0 && tx.validity != nil { // A client's transaction has one row.
-		tx.flight = tg.beginFlight(tx.table, slices.Values([][]byte{cells[0].Row}), termsOf(tx.validity))
-		defer tg.endFlight(tx.flight)
-	}
 	pos, err := tx.append(ctx, cells)
-	tx.turn.Pass()
+	tx.attempt.Turn.Pass()
 	if err != nil && !errs.KindOf(err).Final() {
 		return err
 	}
@@ -272,23 +268,25 @@ func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (ids.Position, err
 	if err != nil {
 		return 0, err
 	}
-	rec, err := tx.gather(ctx, cells)
-	if err != nil {
+	rec := &tx.record
+	*rec = record{Record: commit.Record{Table: tx.table, Cells: new(block.Block)}, group: tg, stamped: stamped}
+	if err := tx.gather(ctx, cells); err != nil {
 		return 0, err
 	}
-	for _, refusal := range tg.awaitThrottles(ctx, &rec, tg.admission.Timeout) {
+	for _, refusal := range tg.awaitThrottles(ctx, rec, tg.admission.Timeout) {
 		return 0, refusal // It cannot be divided.
 	}
-	pos, err := tg.commit(&rec, stamped, func() error { return tg.checkValidity(&rec, tx.validity, tx.turn) })
-	if errors.Is(err, errRecordOutdated) {
+	pos, err := rec.commit(tx.attempt)
+	if errors.Is(err, commit.ErrOutdated) {
 		return 0, tg.notServing()
 	}
 	tx.queued = max(tx.queued, pos)
 	return pos, err
 }
 
-func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (record, error) {
-	rec := record{table: tx.table, flight: tx.flight, cells: new(block.Block)}
+// gather puts the cells into tx.record.
+func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) error {
+	rec := &tx.record
 	for len(cells) > 0 {
 		n := 1
 		for n < len(cells) && bytes.Equal(cells[n].Row, cells[0].Row) {
@@ -296,34 +294,34 @@ func (tx *Txn) gather(ctx context.Context, cells []cell.Cell) (record, error) {
 		}
 		row, err := tx.Row(cells[0].Row)
 		if err != nil {
-			return rec, err
+			return err
 		}
 		stamp, sequenced, err := row.stampFor(ctx, cells[:n])
 		if err != nil {
-			return rec, err
+			return err
 		}
 		prepared, err := row.prepare(ctx, cells[:n], stamp)
 		if err != nil {
-			return rec, err
+			return err
 		}
 		at := slices.IndexFunc(rec.parts, func(p part) bool { return p.tabletState == row.tab })
 		if at < 0 {
 			at, rec.parts = len(rec.parts), append(rec.parts, part{tabletState: row.tab, gate: row.gate})
 		}
 		rec.parts[at].stamped = rec.parts[at].stamped || sequenced || tx.raised // The record's time tells a new owner how far the sequence had come.
-		rec.parts[at].add(rec.cells.Len(), rec.cells.Len()+len(prepared))
+		rec.parts[at].add(rec.Cells.Len(), rec.Cells.Len()+len(prepared))
 		for i := range prepared {
-			rec.cells.Add(&prepared[i])
-			rec.parts[at].bytes += prepared[i].Size() + cellOverheadBytes
+			rec.Cells.Add(&prepared[i])
+			rec.parts[at].bytes += prepared[i].Size() + commit.CellOverheadBytes
 		}
 		rec.rows = append(rec.rows, late.RowOf(tx.table, row.key))
 		cells = cells[n:]
 	}
-	if size := rec.cells.Size(); size > block.MaxBytes { // No recovery worker could read it.
-		return rec, errs.New(errs.Invalid, "with the deletes that its family's rule calls for, the write has %d bytes: cut it into several", size)
+	if size := rec.Cells.Size(); size > block.MaxBytes { // No recovery worker could read it.
+		return errs.New(errs.Invalid, "with the deletes that its family's rule calls for, the write has %d bytes: cut it into several", size)
 	}
-	rec.encoded = rec.cells.Encode(nil, block.Fast)
-	return rec, nil
+	rec.Encoded = rec.Cells.Encode(nil, block.Fast)
+	return nil
 }
 
 // prepare checks and completes the mutations of one row.

@@ -53,26 +53,19 @@ func (w *write) addStamped(e entry) {
 	var c cell.Cell
 	for i := e.from; i < e.to; i++ {
 		if w.cells.Cell(i, &c); c.NeedsStamp() {
-			w.stamped = append(w.stamped, stampedColumnOf(w.table, &c, i))
+			w.record.stamped = append(w.record.stamped, stampedColumnOf(w.table, &c, i))
 		}
 	}
 }
 
-// noteStamps needs tg.mu.
-func (tg *Group) noteStamps(columns []stampedColumn) {
-	if len(columns) > 0 {
-		tg.stamps.add(columns, tg.now())
-	}
-}
-
-// markRestamped adds to w.locked the plain rows that must wait for a new timestamp, if there are any. It needs tg.mu.
-func (tg *Group) markRestamped(w *write) (found bool) {
-	if len(w.stamped) == 0 {
+// markRestamped adds to w.locked the plain rows that must wait for a new timestamp, if there are any. It needs the commit lock.
+func (w *write) markRestamped() (found bool) {
+	if len(w.record.stamped) == 0 {
 		return false
 	}
-	now := tg.now()
-	for _, c := range w.stamped {
-		if tg.stamps.has(c, now) {
+	now := w.group.now()
+	for _, c := range w.record.stamped {
+		if w.group.stamps.has(c, now) {
 			w.locked[string(w.cells.Row(c.cell))], found = true, true
 		}
 	}
@@ -89,12 +82,12 @@ func (tx *Txn) awaitNewStamp(ctx context.Context, cells []cell.Cell) (columns []
 		}
 	}
 	for rest := columns; len(rest) > 0; {
-		tg.mu.Lock()
+		tg.commits.Lock()
 		now := tg.now()
 		for len(rest) > 0 && !tg.stamps.has(rest[0], now) {
 			rest = rest[1:]
 		}
-		tg.mu.Unlock()
+		tg.commits.Unlock()
 		if len(rest) == 0 {
 			break
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup/commit"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
 
@@ -24,8 +25,8 @@ const lockedAtOnce = 16
 
 // Write applies the entries of a request, and returns once they are durable.
 func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.WriteReply, error) {
-	w := writes.Get().(*write)
-	defer tg.endWrite(w)
+	w := newWrite(tg)
+	defer w.end()
 	if err := w.cells.OpenWrite(request.Cells); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed write: %w", err)
 	}
@@ -44,18 +45,15 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	if request.Validity != nil && w.cells.Size() > rowlock.LargeCallBytes { // Its frame may be small, but it holds room here.
 		request.Validity.Patient = false
 	}
-	turn, err := tg.queue.Await(ctx, tg.Late, request.Validity, w.rows, admission.MaxDelay)
+	attempt, err := tg.commits.Begin(ctx, request.Validity, w.rows, admission.MaxDelay)
 	slowlog.Of(ctx).Spent("order")
 	if err != nil {
 		return nil, err
 	}
-	defer turn.Leave()
+	defer attempt.Turn.Leave()
 	w.time, w.closed = tg.writeTime(), tg.closedIn(w.table)
-	w.record.flight = tg.beginFlight(w.table, w.rowKeys, termsOf(request.Validity))
 
-	last, err := tg.writeUnlocked(ctx, w, func() bool { return false }, tg.admission.Timeout, func() error {
-		return tg.checkValidity(&w.record, request.Validity, turn)
-	})
+	last, err := w.commitPlain(ctx, func() bool { return false }, tg.admission.Timeout, func() (ids.Position, error) { return w.record.commit(attempt) })
 	if err != nil {
 		return nil, err
 	}
@@ -63,8 +61,7 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 		txns := make([]*Txn, len(rows))
 		for i := range txns {
 			txns[i] = tg.NewTxn(w.table)
-			txns[i].validity, txns[i].turn, txns[i].waiter.CallBytes = request.Validity, turn, w.cells.Size()
-			txns[i].flight = w.record.flight
+			txns[i].attempt, txns[i].waiter.CallBytes = attempt, w.cells.Size()
 			txns[i].waiter.Fingerprint = func() uint64 { return w.fingerprint(rows[i][0]) }
 			defer txns[i].Close()
 		}
@@ -74,10 +71,10 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 			locked, cancel = context.WithTimeout(ctx, admission.MaxDelay)
 			defer cancel()
 		}
-		last = max(last, tg.writeLockedRows(locked, txns, w, rows))
+		last = max(last, w.commitLockedRows(locked, txns, rows))
 		slowlog.Of(ctx).Spent("row lock")
 	}
-	turn.Pass()
+	attempt.Turn.Pass()
 	// Even a refusal may rest on a schema that has been replaced along with this server.
 	if err := tg.awaitDurable(ctx, last, last != 0); err != nil {
 		return nil, err
@@ -87,60 +84,38 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	return reply, nil
 }
 
-func (tg *Group) endWrite(w *write) {
-	if tg.endFlight(w.record.flight) {
-		w.record.flight = nil
-		w.recycle()
-	}
-}
-
-// rowKeys yields that of each entry.
-func (w *write) rowKeys(yield func([]byte) bool) {
-	for i := range w.entries {
-		if !yield(w.cells.Row(w.entries[i].from)) {
-			return
-		}
-	}
-}
-
-// writeUnlocked logs, as one record, all the entries that need no row lock. It returns zero if there are none.
+// commitPlain logs, as one record, all the entries that need no row lock. It returns zero if there are none.
 //
 // sift is called whenever the entries have been classified, and reports whether it has left more of them out.
-// Throttles may take the time that patience gives. check is as in commit, and may return errRecordOutdated.
-func (tg *Group) writeUnlocked(ctx context.Context, w *write, sift func() bool, patience func() time.Duration, check func() error) (ids.Position, error) {
+// Throttles may take the time that patience gives. step commits w.record, and may return commit.ErrOutdated.
+func (w *write) commitPlain(ctx context.Context, sift func() bool, patience func() time.Duration, step func() (ids.Position, error)) (ids.Position, error) {
 	for paced := false; ; {
-		if w.classify(tg.layout.Load().of(w.table), tg.notServing); sift() {
+		if w.classify(); sift() {
 			continue
 		}
 		if len(w.record.parts) == 0 {
 			return 0, nil
 		}
 		if !paced {
-			if paced, w.pushedBack = true, tg.awaitThrottles(ctx, &w.record, patience); w.pushedBack != nil {
+			if paced, w.pushedBack = true, w.group.awaitThrottles(ctx, &w.record, patience); w.pushedBack != nil {
 				continue
 			}
 		}
-		pos, err := tg.commit(&w.record, w.stamped, func() error {
-			if w.markLocked(&tg.rowLocks) || tg.markRestamped(w) {
-				return errRecordOutdated
-			}
-			return check()
-		})
-		if !errors.Is(err, errRecordOutdated) {
+		if pos, err := step(); !errors.Is(err, commit.ErrOutdated) {
 			return pos, err
 		}
 	}
 }
 
-// writeLockedRows takes several rows at once, since each may have to wait for storage.
-func (tg *Group) writeLockedRows(ctx context.Context, txns []*Txn, w *write, rows [][]*entry) ids.Position {
+// commitLockedRows takes several rows at once, since each may have to wait for storage.
+func (w *write) commitLockedRows(ctx context.Context, txns []*Txn, rows [][]*entry) ids.Position {
 	positions := make([]ids.Position, len(rows))
 	var running sync.WaitGroup
 	for first := range min(len(rows), lockedAtOnce) {
 		running.Go(func() {
 			for i := first; i < len(rows); i += lockedAtOnce {
 				var err error
-				positions[i], err = tg.writeLocked(ctx, txns[i], w, rows[i])
+				positions[i], err = w.commitLocked(ctx, txns[i], rows[i])
 				for _, e := range rows[i] {
 					e.err = err
 				}
@@ -151,8 +126,8 @@ func (tg *Group) writeLockedRows(ctx context.Context, txns []*Txn, w *write, row
 	return slices.Max(positions)
 }
 
-// writeLocked logs the entries for one row, under its lock.
-func (tg *Group) writeLocked(ctx context.Context, tx *Txn, w *write, entries []*entry) (ids.Position, error) {
+// commitLocked logs the entries for one row, under its lock.
+func (w *write) commitLocked(ctx context.Context, tx *Txn, entries []*entry) (ids.Position, error) {
 	if err := tx.Lock(ctx, w.cells.Row(entries[0].from)); err != nil {
 		return 0, err
 	}
@@ -186,17 +161,13 @@ func (tg *Group) awaitDurable(ctx context.Context, pos ids.Position, wrote bool)
 	trace := slowlog.Of(ctx)
 	trace.Spent("apply")
 	defer trace.Spent("log")
-	if wrote {
-		began := time.Now()
-		if err := tg.Log.Wait(ctx, pos); err != nil {
-			return errs.New(errs.Unknown, "the write may or may not have been stored: %w", err)
-		}
+	if !wrote {
+		return tg.commits.AwaitConfirmed(ctx, pos)
+	}
+	began := time.Now()
+	err := tg.commits.AwaitDurable(ctx, pos)
+	if err == nil {
 		tg.maintenance.Committed(time.Since(began))
-		return nil
 	}
-	confirmation := tg.Log.Confirm()
-	if err := tg.Log.Wait(ctx, pos); err != nil {
-		return errs.New(errs.NotServing, "%s cannot write its log: %w", tg.Owner.Name, err)
-	}
-	return tg.confirmed(ctx, confirmation)
+	return err
 }

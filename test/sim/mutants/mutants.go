@@ -330,13 +330,13 @@ var mutants = []mutant{
 		[]string{"TestALogThatATabletNeedsStaysInDoubt"},
 	},
 	{
-		"let a relayed write land over a later one", "internal/tabletserver/tabletgroup/relayed.go",
-		" && tg.history.AddShare(&tg.queue, s.validity, came, s.rows)", "",
+		"let a relayed write land over a later one", "internal/tabletserver/tabletgroup/commit/terms.go",
+		" && p.history.AddShare(&p.queue, terms, came, rows)", "",
 		[]string{relayedLate},
 	},
 	{
-		"let a relayed write land on a tablet that has been away", "internal/tabletserver/tabletgroup/relayed.go",
-		"Check(&validity, arrived)", "Check(&validity, 0)",
+		"let a relayed write land on a tablet that has been away", "internal/tabletserver/tabletgroup/commit/terms.go",
+		"Check(&validity, arrived)", "Check(&validity, 0*arrived)",
 		[]string{relayedLate},
 	},
 	{

@@ -1,0 +1,43 @@
+# The commit step is a package, and indexes the writes that were given up
+
+## Problem
+
+`tabletgroup.Group` had 143 methods and 322 lines of tests. The step that checks an attempt's terms, logs its record and fills the memtables was spread over five of its files, and could be tested only in a whole cluster. B620 hid there. Admission by time, named attempts and a change stream all have to change that step.
+
+## Options
+
+**The boundary.**
+
+- An interface for each tablet, with the loop over a record's parts in the new package. That is an indirect call for each part, and the loop's prefetching needs the concrete types.
+- An interface for all the tablets of one record (chosen): `Ready`, `Arrival`, `Prepare`, `Apply`, once each for a record.
+- Callbacks fixed at construction, as in Pebble. They would need the record's parts passed as `any`.
+
+**Finding the given-up writes of a read's rows.** The promise that a write never lands after its call has returned stays.
+
+- Wait for all given-up writes of the table or the tablet. That needs no index. But a fleet writes every tablet, so a log that cannot be synced would stop all reads, which B353 had ended.
+- Ask the memtables, which have the rows and their positions. They are not sorted until somebody reads them, and do not know who has given up.
+- Sort each write's rows once. A read would still visit every write.
+- Index every write as it commits. Calm writes would pay for each row.
+- A B-tree from a library. Each row must then be deleted again, and the latest position in a range needs a walk over the range.
+- A treap whose nodes carry the latest position below them (chosen). The first and the last row that is not durable, and the latest position, each take one descent. Nothing is deleted: an insertion cuts off the durable subtrees that it meets, and the root goes when all is durable.
+
+**Who indexes.** A timer for each write costs calm writes, and misses cancellations. If the first read does it all, that read pays for the backlog. So a read does up to 2,048 steps, and leaves the rest to one goroutine.
+
+**Cancellations.** A map from every attempt's name to its record would cost a relay's delivery two map operations for each share. So records are named only once the guard has counted a cancellation since they came.
+
+## Choice
+
+`tabletgroup/commit` states five invariants, and owns the commit lock, `late.History` and `late.Queue`, the log's record with its padding, the wait for durability, and the index. Its tests use a fake log. The group keeps what concerns tablets: gates, routing, row locks, cells' timestamps and memtables.
+
+Where later work fits:
+
+- `Pipeline.Begin` is the one entry of a direct attempt, and `Pipeline.commit` the one place where any attempt gets a position. A memory of named attempts goes between `Ready` and the check of terms.
+- `Pipeline.append` builds the record's header under the lock, so a stream's stamp and batch go there. Tablets arrive under the same lock.
+- `AwaitDurable` sees every write end, which is the pace that an admission would measure.
+
+A relay's delivery now counts as given up only by the shares that are in its record. Before, a refused share counted too, and so did rows that were refused.
+
+## Wrong guesses
+
+- That a record could enter the index after its append. Its terms may run out between the check and the append, and a read in that gap would miss it. The record is therefore announced before the check, and a read waits for that one commit if it may be overdue. Taking the commit lock instead would put the read behind the whole backlog.
+- That a cancelled attempt stays refused. One whose `Stop` has been renewed beyond its `Until` passes again once the guard has forgotten the cancellation. The model found that. Such work is stopped by ceasing to renew it, so the model does the same.
