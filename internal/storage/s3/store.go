@@ -51,7 +51,8 @@ func OpenStore(ctx context.Context, url string) (Store, error) {
 func (b *Bucket) Create(ctx context.Context, name string) Writer { return b.Upload(ctx, name) }
 
 // Page returns, in order, the first objects in a folder whose names come after a string. It returns fewer than limit only at the end.
-// The folder is any prefix, and the names are without it. The string must not be a subfolder's name less its slash, since SeaweedFS would pass over that subfolder.
+// The folder is any prefix, and the names are without it.
+// The string must not be a subfolder's name less its slash, since SeaweedFS would pass over that subfolder.
 func (b *Bucket) Page(ctx context.Context, folder, after string, limit int) (page []Object, err error) {
 	prefix := b.prefix + folder
 	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: prefix + after, Recursive: true, MaxKeys: limit}

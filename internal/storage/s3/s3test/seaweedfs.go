@@ -28,7 +28,7 @@ func StartSeaweedFS(t testing.TB) *Server {
 	argv := append([]string{program}, strings.Fields(`server -dir=. -s3 -s3.config=keys.json -master.telemetry=false -master.peers=none
 		-master.volumeSizeLimitMB=1024 -volume.max=32 -volume.minFreeSpace=0 -s3.port.iceberg=0 -filer.localSocket=filer.sock -s3.localSocket=s3.sock`)...)
 	nextAddr, addr := testkit.Addrs(t), ""
-	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
+	for _, flag := range strings.Fields("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc s3.port") {
 		addr = nextAddr()
 		port := addr[strings.LastIndexByte(addr, ':')+1:]
 		argv = append(argv, "-"+flag+"="+port)
