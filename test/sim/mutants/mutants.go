@@ -240,6 +240,16 @@ var mutants = []mutant{
 		[]string{"TestTheVaultThroughSchedules"},
 	},
 	{
+		"read a backup's offsets after its rows", "internal/master/tables/backups.go",
+		"	if earlier, found := offsets[source.ID]", "	offsets, _ = t.ReadOffsets(ctx, func(ids.Table) bool { return true })\n	if earlier, found := offsets[source.ID]",
+		[]string{"TestEveryCopyHasKafkaOffsetsNoLaterThanItsRows"},
+	},
+	{
+		"read a point's offsets after its rows", "internal/master/offsitemgr/round.go",
+		"	for i, table := range point.Tables {", "	offsets, _ = m.Tables.ReadOffsets(ctx, func(ids.Table) bool { return true })\n	for i, table := range point.Tables {",
+		[]string{"TestEveryCopyHasKafkaOffsetsNoLaterThanItsRows"},
+	},
+	{
 		"add to a sum without locking its row", "internal/tabletserver/tabletgroup/txn.go",
 		"Row: string(row)}", "Row: string(row) + string(rune(tg.Log.Last()%2))}",
 		[]string{"TestTheVaultThroughSchedules"},
