@@ -88,8 +88,17 @@ func TestBugAKilledBridgeRepeatsNoRoundThatItHasFinished(t *testing.T) {
 	b.Kill()
 	r.tern("delete readings truck0" + nineInKey).exits(0)
 	r.send(kafka.publish, "last", 1, "last")
-	r.bridge("%s", command).until("it has caught up", func() bool { return r.having("last") == 1 })
+	b = r.bridge("%s", command)
+	b.until("it has caught up", func() bool { return r.having("last") == 1 })
 	testkit.Equal(t, "the deleted readings", r.having("draft"), 0)
+
+	t.Log("the leader reads the offsets over TLS, and a token that may only write finds the restored ones")
+	b.stop()
+	r.tern("backup create readings saved").exits(0)
+	r.tern("table drop readings").exits(0)
+	r.tern("backup restore saved readings").exits(0)
+	r.send(kafka.publish, "next", 1, "next")
+	r.writesJust(1, command)
 }
 
 func TestAnOperatorMovesAGroupOnceAndIsAskedIfItsOffsetsAreLost(t *testing.T) {
