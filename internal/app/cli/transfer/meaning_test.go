@@ -132,6 +132,7 @@ func TestBugInfluxDBsAnnotationsArePassedOver(t *testing.T) {
 			meaning{text: first + "#datatype,string,string\n,error,reference\n,out of memory,\n", key: key, values: "61", cause: "has 3 fields"})
 	}
 	newRig(t).checkMeanings(append(cases,
+		meaning{text: " " + annotations[1] + header + ",,0,2027-01-08T09:00:00Z,61,a\n", key: key, values: "61"},
 		meaning{text: "id,a\n#group,1\n", key: "{id}", values: "1"},
 		meaning{text: "#default,2027-01-08T09:00:00Z,1\nid,time,a\n", key: "{id}#{time}", cause: "may be a reading"})...)
 }

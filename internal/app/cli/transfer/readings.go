@@ -174,7 +174,7 @@ func (h *readingsHeader) passOver(above []numberedLine, note func(string)) error
 
 // isAnnotation reports whether a line is one of those that InfluxDB puts above each table. It cannot be a reading, since its first field has no name.
 func (h *readingsHeader) isAnnotation(fields [][]byte) bool {
-	return len(h.names[0]) == 0 && len(fields) > 0 && slices.Contains(annotations, string(fields[0]))
+	return len(h.names[0]) == 0 && len(fields) > 0 && slices.Contains(annotations, string(bytes.TrimSpace(fields[0])))
 }
 
 var annotations = []string{"#group", "#datatype", "#default"}
