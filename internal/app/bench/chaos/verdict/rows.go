@@ -101,6 +101,9 @@ func step(s history.State, o *history.Op) (bool, history.State) {
 // The rule only takes orders away, so it lets no bad record pass. Nor does it fail a
 // good one: if a read comes after one that started later and saw the same, it can as
 // well go just before that one.
+//
+// A second rule is that no write leaves a state that cannot return before all its reads are in the order.
+// Counts and trails only grow while the marks stay, so that is any state whose mark only one call writes.
 func rowModel(ops []history.Op) porcupine.Model {
 	// placed is a list of the reads in the order so far. It follows from which calls
 	// are in the order, and porcupine compares that itself.
@@ -114,9 +117,12 @@ func rowModel(ops []history.Op) porcupine.Model {
 	}
 	follows := map[*history.Op]*history.Op{}
 	latest := map[history.State]*history.Op{}
+	writers := map[string]int{}
 	for i := range ops {
 		if o := &ops[i]; o.Verb == history.Read && o.Outcome == history.OK {
 			follows[o], latest[o.Saw] = latest[o.Saw], o
+		} else if o.Verb != history.Read && o.Token != "" {
+			writers[o.Token]++
 		}
 	}
 	return porcupine.Model{
@@ -125,6 +131,9 @@ func rowModel(ops []history.Op) porcupine.Model {
 		Step: func(from, input, _ any) (bool, any) {
 			s, o := from.(state), input.(*history.Op)
 			fits, row := step(s.row, o)
+			if last := latest[s.row]; fits && row != s.row && last != nil && writers[s.row.Marks[0]] == 1 {
+				fits = s.reads != nil && s.reads.read == last
+			}
 			if !fits || o.Verb != history.Read {
 				return fits, state{row, s.reads}
 			}
@@ -137,12 +146,30 @@ func rowModel(ops []history.Op) porcupine.Model {
 	}
 }
 
+// withoutWiderReads leaves out each read during which another was made that saw the same. The calls are in the order of their starts.
+// Such a read fits into any order of the rest, next to that other one, so the verdict is the same. Hundreds of them can wait out one recovery.
+func withoutWiderReads(ops []history.Op) (kept []history.Op) {
+	earliestEnd := map[history.State]time.Duration{} // Of the reads that started later.
+	for _, o := range slices.Backward(ops) {
+		if o.Verb == history.Read && o.Outcome == history.OK {
+			if end, ok := earliestEnd[o.Saw]; ok && end <= o.End {
+				continue
+			}
+			earliestEnd[o.Saw] = o.End
+		}
+		kept = append(kept, o)
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
 // checkOrder looks for one order of a row's calls that respects real time and
 // explains every answer. A refused write is left out, so no answer may depend on
 // it. An unknown one never returns: it may go anywhere after its start, and going
 // last is the same as never happening.
 func checkOrder(ops []history.Op) []Violation {
 	slices.SortFunc(ops, func(a, b history.Op) int { return cmp.Compare(a.Start, b.Start) }) // For rowModel.
+	ops = withoutWiderReads(ops)
 	var calls []porcupine.Operation
 	for i := range ops {
 		switch o := &ops[i]; o.Outcome {

@@ -1,6 +1,8 @@
 package verdict
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -95,7 +97,21 @@ func TestManyReadsThatWaitTogetherAreDecided(t *testing.T) {
 	finds(t, &History{Ops: append(ops, read(ok(700), marked("b.")))}, NotLinearizable)
 }
 
-// The rule that orders reads must change no verdict, so it is compared with the bare model.
+// A reader that waits for nobody leaves hundreds of reads open during a recovery, and they see many states.
+func TestReadsOfManyStatesThatWaitTogetherAreDecided(t *testing.T) {
+	const states = 10
+	var ops []Op
+	for i := range time.Duration(states) { // They can only have been applied in the reverse of the order that is tried first.
+		token := fmt.Sprint(int(i), ".")
+		ops = append(ops, put(call(i, 2000, OK), token), read(ok(1000-10*i), marked(token)))
+		for j := range time.Duration(30) {
+			ops = append(ops, read(call(100+j, 1500+j, OK), marked(token)), read(call(200+j, 1600+j, OK), marked(token)))
+		}
+	}
+	finds(t, &History{Ops: ops}, "")
+}
+
+// The rules for reads must change no verdict, so they are compared with the bare model.
 func TestOrderingReadsChangesNoVerdict(t *testing.T) {
 	bare := porcupine.Model{
 		Init: func() any { return State{} },
@@ -111,6 +127,12 @@ func TestOrderingReadsChangesNoVerdict(t *testing.T) {
 			c := call(start, start+time.Duration(r.IntN(15)), OK)
 			if ops[i] = read(c, marked(token)); i < 3 {
 				ops[i] = put(c, token)
+			}
+			if i == 3 && seed%2 == 0 { // The marks stay, and the state does not.
+				ops[i] = Op{Call: call(c.Start, c.End, Unknown), Verb: Increment, By: 1}
+				c.End = math.MaxInt64
+			} else if i > 3 && seed%2 == 0 {
+				ops[i].Saw.Count = r.Int64N(2)
 			}
 			calls = append(calls, porcupine.Operation{Input: &ops[i], Call: int64(c.Start), Return: int64(c.End)})
 		}
