@@ -160,6 +160,10 @@ type Parts struct {
 	Ready    func()
 	Clock    clock.Machine // May be nil.
 	Notes    disk.FS       // A master's. May be nil.
+
+	// These are for a server that has a gateway: see tabletserver.Config.
+	GatewayLease *tabletserver.GatewayLease
+	HandedOver   func()
 }
 
 // RunMaster runs a master until ctx ends.
@@ -177,7 +181,7 @@ func (o Options) RunServer(ctx context.Context, p Parts) error {
 	return tabletserver.Run(ctx, tabletserver.Config{
 		Name: p.Name, Addr: p.Listener.Addr().String(), Listener: p.Listener, Registry: p.Registry, Pool: p.Pool,
 		MemtableBytes: o.BufferBytes, LogBytes: o.LogBytes, CacheBytes: cmp.Or(o.CacheBytes, 64<<20),
-		PackBytes: o.PackBytes, Abort: p.Abort, Clock: p.Clock, Log: p.Log, Ready: p.Ready,
+		PackBytes: o.PackBytes, Abort: p.Abort, Clock: p.Clock, Log: p.Log, Ready: p.Ready, GatewayLease: p.GatewayLease, HandedOver: p.HandedOver,
 	})
 }
 

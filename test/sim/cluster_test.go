@@ -79,6 +79,9 @@ func startCluster(t *testing.T, d *diary, s setting) *cluster {
 		return c.runStore(ctx, p, on, s)
 	})
 	c.servers = c.addNodes(s.machine+"server", cmp.Or(o.Servers, 3), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
+		if s.gateways {
+			return following(ctx, p, on.Etcd(), continuity.FollowerConfig{}, withGateway(on, o.RunServer))
+		}
 		return following(ctx, p, on.Etcd(), continuity.FollowerConfig{}, o.RunServer)
 	})
 	return c

@@ -44,7 +44,9 @@ func (tr *trial) callsOf(job func()) map[string]int {
 }
 
 func TestSchedulesThroughRelays(t *testing.T) {
-	withSomeSeeds(t, 32, func(t *testing.T, seed uint64, happened *tally) { runSchedule(t, seed, true, happened) }, string(wire.RelayWrite))
+	withSomeSeeds(t, 32, func(t *testing.T, seed uint64, happened *tally) {
+		runSchedule(t, seed, func(s *setting) { s.relayed = true }, happened)
+	}, string(wire.RelayWrite))
 }
 
 func TestOnlySmallSharesOfWideWritesAreRelayed(t *testing.T) {

@@ -39,7 +39,7 @@ func TestASeedRepeatsItsRun(t *testing.T) {
 	for test, count := range map[string]int{
 		"TestSchedules": 4, "TestLastingFaults": 2, "TestSchedulesThroughRelays": 2, "TestTheVaultThroughSchedules": 8,
 		"TestExpiryUnderRandomClocks": 1, "TestEveryOffsitePointRestores": 2, "TestEveryStep/split": len(protocols) * 2,
-		"TestNothingIsCollectedWhileAnythingIsInDoubt": 1,
+		"TestNothingIsCollectedWhileAnythingIsInDoubt": 1, "TestSchedulesThroughGateways": 2,
 	} {
 		t.Run(test, func(t *testing.T) {
 			seen := map[string]string{}

@@ -28,7 +28,7 @@ const faultsPerBudget = 22
 func TestSchedules(t *testing.T) {
 	// The cube is there so that a new kind of fault makes no other rarer, and no pair or triple of others.
 	count := budget() * len(faults) * len(faults) * len(faults) / (faultsPerBudget * faultsPerBudget * faultsPerBudget)
-	withSeeds(t, runsOr(count), func(t *testing.T, seed uint64, happened *tally) { runSchedule(t, seed, false, happened) })
+	withSeeds(t, runsOr(count), func(t *testing.T, seed uint64, happened *tally) { runSchedule(t, seed, func(*setting) {}, happened) })
 }
 
 // someSetting is a cramped cluster of any shape.
@@ -53,13 +53,13 @@ func someSetting(r *rand.Rand, seed uint64) setting {
 	return s
 }
 
-func runSchedule(t *testing.T, seed uint64, relayed bool, happened *tally) {
+func runSchedule(t *testing.T, seed uint64, adjust func(*setting), happened *tally) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	s := someSetting(r, seed)
-	s.relayed = relayed
+	adjust(&s)
 	simulate(t, s, func(tr *trial) {
 		tr.diary.add("%+v", s)
-		if relayed {
+		if s.relayed {
 			defer tr.tallyRelaying(happened)()
 		}
 		v := tr.newVersions()
@@ -126,6 +126,9 @@ func (t *tally) add(what string, n int) {
 func (t *tally) addRecord(h *history.History) {
 	for _, op := range h.Ops {
 		t.add(fmt.Sprint("calls on a row: ", op.Outcome), 1)
+		if strings.HasPrefix(op.Via, "bigtable@") {
+			t.add(fmt.Sprint("calls on a row through a gateway: ", op.Outcome), 1)
+		}
 	}
 	for _, batch := range h.Batches {
 		t.add(fmt.Sprint("ledger rows: ", batch.Outcome), len(batch.Keys))

@@ -84,6 +84,7 @@ type setting struct {
 	tablets tern.Settings
 	machine string // If it is "HOST:", every node's address has that host.
 
+	gateways    bool // Servers run their Bigtable gateways, and some of the traffic goes through those.
 	relayed     bool // Clients send every put that they can through a relay.
 	replaceable bool // The storage nodes run with --replaceable-disks.
 
@@ -155,8 +156,15 @@ func (tr *trial) open() {
 	tr.must(err)
 	tr.must(tr.admin.SetSettings(ctx, &tr.tablets))
 	tr.awaitServers()
-	tr.traffic, err = traffic.Open(ctx, traffic.Options{Crowd: tr.crowd, Connect: tr.connect, Seed: tr.seed, Rate: tr.rate}, tr.record)
+	options := traffic.Options{Crowd: tr.crowd, Connect: tr.connect, Seed: tr.seed, Rate: tr.rate}
+	if tr.gateways {
+		options.Bigtable, options.DialOptions = tr.reachGateways()
+	}
+	tr.traffic, err = traffic.Open(ctx, options, tr.record)
 	tr.must(err)
+	if tr.gateways {
+		tr.t.Cleanup(tr.traffic.Close) // A gRPC client dials for as long as it is open.
+	}
 }
 
 func (tr *trial) must(err error) {

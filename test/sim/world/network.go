@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -26,12 +27,13 @@ type listener struct {
 	wake    notify.Signal
 }
 
-// Listen implements rpc.Network. A host has one port, so the address is ignored.
-func (p *Process) Listen(string) (net.Listener, error) {
+// Listen implements rpc.Network. An address is a host's name, or for any port but its first HOST/PORT.
+func (p *Process) Listen(addr string) (net.Listener, error) {
+	_, port, _ := strings.Cut(addr, "/")
 	l := &listener{process: p, wake: notify.NewSignal()}
 	p.host.world.change(func() {
 		if l.closed = p.ctx.Err() != nil; !l.closed {
-			p.host.listener = l
+			p.host.listeners[port] = l
 		}
 	})
 	return l, nil
@@ -72,6 +74,7 @@ func (l *listener) close() {
 // cut off is silent, and the kernel of one that is paused accepts.
 func (p *Process) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	w, from := p.host.world, p.host
+	addr, port, _ := strings.Cut(addr, "/")
 	var to *Host
 	reached := backoff.Sleep(ctx, w.roundTrip(from, addr)) == nil && w.await(ctx, func() bool {
 		to = w.hosts[addr]
@@ -85,7 +88,7 @@ func (p *Process) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if p.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
-	l := to.listener
+	l := to.listeners[port]
 	if l == nil || l.closed {
 		return nil, syscall.ECONNREFUSED
 	}

@@ -11,6 +11,7 @@ package world
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -185,13 +186,13 @@ func (w *World) delay(fate Fate, slowness time.Duration) time.Duration {
 type Host struct {
 	Name string
 
-	world    *World
-	disk     *disk.Memory
-	process  *Process // The latest.
-	listener *listener
-	boots    int
-	booted   time.Time
-	kernel   *Host // Nil unless it is a container.
+	world     *World
+	disk      *disk.Memory
+	process   *Process             // The latest.
+	listeners map[string]*listener // By port.
+	boots     int
+	booted    time.Time
+	kernel    *Host // Nil unless it is a container.
 
 	// Each of these is a sum over the faults that are under way.
 	off, paused, deluded, narrow int
@@ -203,7 +204,7 @@ type Host struct {
 
 // NewHost adds a machine with an empty disk.
 func (w *World) NewHost(name string) *Host {
-	h := &Host{Name: name, world: w, disk: disk.NewMemory(), booted: time.Now()}
+	h := &Host{Name: name, world: w, disk: disk.NewMemory(), listeners: map[string]*listener{}, booted: time.Now()}
 	w.change(func() { w.hosts[name] = h })
 	return h
 }
@@ -265,8 +266,8 @@ func (h *Host) Kill() {
 				c.close()
 			}
 		}
-		if h.listener != nil {
-			h.listener.close()
+		for _, port := range slices.Sorted(maps.Keys(h.listeners)) {
+			h.listeners[port].close()
 		}
 	})
 }

@@ -32,10 +32,10 @@ type gateway struct {
 	stub pb.BigtableClient
 }
 
-func dialGateway(addr string, credentials tern.Credentials) (gateway, error) {
+func dialGateway(addr string, credentials tern.Credentials, options []grpc.DialOption) (gateway, error) {
 	redial := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1, MaxDelay: 100 * time.Millisecond}
 	conn, err := benchapi.DialGateway(addr, credentials,
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 5 * time.Second}))
+		append(slices.Clip(options), grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 5 * time.Second}))...)
 	return gateway{conn, pb.NewBigtableClient(conn)}, err
 }
 

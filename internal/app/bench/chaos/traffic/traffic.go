@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/bench/chaos/history"
 )
@@ -35,8 +37,9 @@ var FullCrowd = Crowd{Slots: 32, Writers: 6, Scanners: 6, BatchRows: 1000, Rest:
 type Options struct {
 	Crowd
 	Connect     func(context.Context) (*tern.Client, error)
-	Bigtable    []string         // The servers' Bigtable addresses, if any,
-	Credentials tern.Credentials // and what they ask for.
+	Bigtable    []string          // The servers' Bigtable addresses, if any,
+	Credentials tern.Credentials  // and what they ask for.
+	DialOptions []grpc.DialOption // For those addresses.
 	Seed        uint64
 	Rate        int // Ledger rows a second, at most.
 }
@@ -81,7 +84,7 @@ func (t *Traffic) open(ctx context.Context) error {
 		t.natives = append(t.natives, native{client})
 	}
 	for _, addr := range t.options.Bigtable {
-		g, err := dialGateway(addr, t.options.Credentials)
+		g, err := dialGateway(addr, t.options.Credentials, t.options.DialOptions)
 		if err != nil {
 			return err
 		}
