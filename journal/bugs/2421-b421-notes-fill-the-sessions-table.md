@@ -10,14 +10,18 @@ The table of sessions has the same limit, and a note for each message lasts 7 da
 
 ## Fix
 
-None yet, but the error now names the cause and the cure. Without a limit, any writer could store without bound. To go on without notes would let the standby undo corrections, and a full table takes no record that its notes have a gap.
+The notes are gone, since there is [one session for a topic](../1120-one-mqtt-session-for-a-topic.md). The trail alone could still fill a small table. So a bridge that finds it full drops the trails and goes on, and a writer may now drop that table's rows.
 
-The bridge could give the standby up, and delete its notes. But the limit goes by measured files, so it would wait for a compaction that its token cannot ask for, and the standby could no longer use its queue. That choice is left to a person.
+What was written while it was open:
+
+> None yet, but the error now names the cause and the cure. Without a limit, any writer could store without bound. To go on without notes would let the standby undo corrections, and a full table takes no record that its notes have a gap.
+>
+> The bridge could give the standby up, and delete its notes. But the limit goes by measured files, so it would wait for a compaction that its token cannot ask for, and the standby could no longer use its queue. That choice is left to a person.
 
 ## Test
 
-`ingest.TestBugNotesForAnAbsentStandbyFillTheTableOfSessions`, which is expected to fail.
+`ingest.TestBugAFullTableOfSessionsStopsNoBridge`.
 
 ## Cost
 
-None.
+Until the trail has grown again, a killed broker's old queue is written again. The bridge warns of that.

@@ -11,15 +11,19 @@ By reading, two brokers at one address also share a name's epoch. A new session 
 
 ## Fix
 
-A new address is another broker's only if the name's bridge at the old one is seen to run. Otherwise retained messages are only compared, and those that the table lacks become letters.
+With [one session for a topic](../1120-one-mqtt-session-for-a-topic.md) and no retained messages, nothing but who exits depends on a broker's address.
 
-Two brokers at one address stay open. A new epoch could inherit the notes of the one that it replaces, as a session that is resumed at a new address does. But far more often the broker has lost the session.
-Its old notes would then make it pass over new messages (B426), which is worse than to write one again.
+What was written while it was open:
+
+> A new address is another broker's only if the name's bridge at the old one is seen to run. Otherwise retained messages are only compared, and those that the table lacks become letters.
+>
+> Two brokers at one address stay open. A new epoch could inherit the notes of the one that it replaces, as a session that is resumed at a new address does. But far more often the broker has lost the session.
+> Its old notes would then make it pass over new messages (B426), which is worse than to write one again.
 
 ## Test
 
-`ingest.TestBugANewSessionAtANewAddressPutsBackRetainedReadings` and `ingest.TestAFurtherBrokersRetainedMessagesAreWrittenWhileTheNamesakeRuns`. `ingest.TestBugAStandbyLosesItsNotesToANamesakeAtTheSameAddress` is expected to fail.
+`ingest.TestBugTwoBrokersAtOneAddressLetNoTwoSessionsWriteATopic` and `TestBugNoSubscriptionBringsRetainedMessages`.
 
 ## Cost
 
-The first start at a new address takes up to 4 s. A further broker's retained messages need a replay if another's bridge was down then.
+Several brokers with the same topics must use one session name.

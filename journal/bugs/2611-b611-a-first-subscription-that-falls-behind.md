@@ -10,13 +10,17 @@ A bridge takes the history of subscriptions when it connects, and a replay leave
 
 ## Fix
 
-None: it is open. To take the history anew in each round would close it, but two bridges that start together would then both make letters of a fleet's retained readings, and neither would write them.
-A replay would have to leave notes for the bridges, which is a new mechanism. That was not tried.
+A bridge declines retained messages, and there is [one session for a topic](../1120-one-mqtt-session-for-a-topic.md). One that an earlier version has left in a queue is only compared.
+
+What was written while it was open:
+
+> None: it is open. To take the history anew in each round would close it, but two bridges that start together would then both make letters of a fleet's retained readings, and neither would write them.
+> A replay would have to leave notes for the bridges, which is a new mechanism. That was not tried.
 
 ## Test
 
-`ingest.TestBugAFirstSubscriptionThatFallsBehindPutsBackAReading` is expected to fail.
+`ingest.TestBugNoSubscriptionBringsRetainedMessages`.
 
 ## Cost
 
-None.
+Users import retained readings themselves, once.

@@ -167,3 +167,28 @@ func TestBugAFullTableOfSessionsStopsNoBridge(t *testing.T) {
 	send()
 	b.until("it goes on", func() bool { return b.written() == sent })
 }
+
+// B417, B478 and B507. The old queue has a bad draft, whose correction is bad too, and a good message.
+func TestBugAnOldQueueChangesNoLetterAndIsKeptIfTheTokenMayNotRead(t *testing.T) {
+	t.Parallel()
+	mosquitto := startMosquitto(t, "", "")
+	r, token := newWriteOnlyRig(t)
+	const bad, zoneless = `tern_ingest_set_aside_total{reason="bad"}`, "2027-01-08 09:00"
+	command := mosquitto.command() + token
+	r.bridge("%s", command).stop()
+	testkit.Check(t, mosquitto.publisher()(t.Context(), reading("a", zoneless, `"draft"`), reading("b", nine, `"good"`)))
+	mosquitto.stop()
+	mosquitto.restart()
+	testkit.Check(t, mosquitto.publisher()(t.Context(), reading("a", zoneless, `"final"`)))
+	b := r.bridge("%s", command)
+	b.until("all is settled", func() bool { return b.metric(bad) == 2 })
+	b.stop()
+	mosquitto.Kill()
+	mosquitto.restart()
+	b = r.bridge("%s --max-bad 1", command)
+	b.until("the old queue is set aside", func() bool { return b.metric(bad) == 2 })
+	testkit.Equal(t, "the letters", r.letterCount(), 4)
+	r.tern("ingest replay readings --key {device}#{time} --time-zone UTC").exits(1)
+	testkit.Equal(t, "the cells", r.cells(), "a"+nineInKey+" v=final\nb"+nineInKey+" v=good")
+	testkit.Equal(t, "the letters that a replay leaves: the old draft's", r.letterCount(), 1)
+}
