@@ -84,6 +84,15 @@ func (t *trial) changeByHand() {
 	delete(t.model, device)
 }
 
+func (t *trial) saveBacklog() {
+	t.Log("the broker restarts, and saves a backlog")
+	t.way.reset(&mqttBroker{broker{addr: testkit.Addr(t)}})
+	t.publish()
+	t.mosquitto.stop()
+	t.mosquitto.restart()
+	t.way.reset(t.mosquitto)
+}
+
 func (t *trial) step() {
 	t.publish()
 	switch t.dice.IntN(7) {
@@ -112,9 +121,7 @@ func (t *trial) step() {
 		t.Log("the link breaks")
 		t.way.reset(t.mosquitto)
 	case 4:
-		t.Log("the broker restarts, and saves its queue")
-		t.mosquitto.stop()
-		t.mosquitto.restart()
+		t.saveBacklog()
 	case 5:
 		t.Log("the broker is killed, and returns with the queue that it last saved")
 		t.check() // It would lose what it has yet to deliver.
@@ -140,9 +147,7 @@ func TestMQTTBridgesAgreeWithAModelThroughRandomFaults(t *testing.T) {
 			tr.way = newLink(t, tr.mosquitto)
 			tr.start()
 			tr.check()
-			tr.publish()
-			tr.mosquitto.stop() // So it has saved the session.
-			tr.mosquitto.restart()
+			tr.saveBacklog() // So a broker that is killed has the session.
 			for range steps {
 				tr.step()
 			}
