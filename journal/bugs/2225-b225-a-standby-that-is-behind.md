@@ -10,7 +10,7 @@ Each bridge wrote every message, and knew nothing of the other's progress.
 
 ## Fix
 
-Peers take turns, and note for each other the hashes of what they have written: see [the design](../1120-one-mqtt-session-for-a-topic.md), since deleted.
+Peers take turns, and note for each other the hashes of what they have written. That design was [later deleted](../1120-one-mqtt-session-for-a-topic.md).
 
 Two cheaper ways could lose messages. With one shared session, retiring the first bridge by the manual would remove the standby's queue. With a mark of how far the other has come, a standby must acknowledge messages before it knows that the mark will come, which is B191 again.
 
