@@ -132,7 +132,7 @@ func (w windows) pick(horizon, budget int64) (Plan, bool) {
 // recent, and are then left alone until the window closes.
 func (w windows) mergeRecent(groups grouping, recent []int) (Plan, bool) {
 	open := groups.byWindow[groups.newest]
-	rewrites := 0
+	var rewrites int32
 	for first := len(open) - 1; first >= 0 && slices.Contains(recent, open[first]); first-- {
 		rewrites = max(rewrites, w.Slices[open[first]].Rewrites)
 		whole := first == 0 || !slices.Contains(recent, open[first-1]) || w.Slices[open[first-1]].Rewrites > rewrites

@@ -150,7 +150,7 @@ func (v *View) Compact(ctx context.Context, job Job, out Output) (Compacted, err
 		done.horizon = c.retired(ruleVersion).Horizon
 	}
 	section := sectionOptions{merging: true, noFilters: c.NoBloomFilters, room: v.t.env.roomForMerge(ctx)}
-	backfill, rewrites, deletedAt := int64(0), 0, int64(0)
+	backfill, rewrites, deletedAt := int64(0), int32(0), int64(0)
 	for _, s := range inputs {
 		backfill, rewrites = max(backfill, s.Backfill), max(rewrites, s.Rewrites+1)
 		if s.Deletes > 0 {

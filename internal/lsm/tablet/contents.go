@@ -29,7 +29,6 @@ type Slice struct {
 	MinTimestamp int64    `cbor:"6,keyasint,omitempty"` // Of the puts.
 	MaxTimestamp int64    `cbor:"7,keyasint,omitempty"`
 	Families     []string `cbor:"8,keyasint,omitempty"`
-	Versions     bool     `cbor:"9,keyasint,omitempty"` // Some column has more than one cell.
 	// These serve only for guessing how much is dead.
 	Rows            int64 `cbor:"13,keyasint,omitempty"`
 	RowDeletes      int64 `cbor:"14,keyasint,omitempty"` // Those of Deletes that take a whole row or family.
@@ -52,8 +51,6 @@ type Slice struct {
 	Backfill int64 `cbor:"18,keyasint,omitempty"`
 	// Retention is that of the contents when the section was written.
 	Retention int64 `cbor:"19,keyasint,omitempty"`
-	// Rewrites is the most compactions that any of the section's cells has been through.
-	Rewrites int `cbor:"20,keyasint,omitempty"`
 
 	// TimesPerRow is about how many timestamps the section's average row has. It is zero if that is one,
 	// or if the section was written under a version limit or without an age limit.
@@ -61,9 +58,16 @@ type Slice struct {
 	// Qualifiers holds those of all the section's cells, so that a read of other columns can pass over it. It may be nil.
 	Qualifiers *keys.Range `cbor:"22,keyasint,omitempty"`
 
+	// These four share a word, since slices are half of an idle tablet's memory.
+
+	// Rewrites is the most compactions that any of the section's cells has been through.
+	Rewrites int32 `cbor:"20,keyasint,omitempty"`
+	// Versions says that some column of the section has more than one cell.
+	Versions bool `cbor:"9,keyasint,omitempty"`
 	// CutStart and CutEnd say that Range leaves out that end of the section, after a split or a drop.
 	CutStart bool `cbor:"23,keyasint,omitempty"`
 	CutEnd   bool `cbor:"24,keyasint,omitempty"`
+
 	// DroppedAt is the horizon of the first drop that took rows from the slice, or zero. The section still has them.
 	DroppedAt int64 `cbor:"25,keyasint,omitempty"`
 	// DeletedAt is the Written of the flush that had the section's latest delete. See LastDelete.
