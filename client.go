@@ -16,6 +16,16 @@ type Client struct {
 	inner *client.Client
 }
 
+func init() {
+	client.Public.Inner = func(c any) *client.Client { return c.(*Client).inner }
+	client.Public.With = func(clientOrTable any, o client.Options) any {
+		if c, ok := clientOrTable.(*Client); ok {
+			return &Client{pool: c.pool, inner: c.inner.With(o)}
+		}
+		return &Table{clientOrTable.(*Table).inner.With(o)}
+	}
+}
+
 // Connect returns a client once some node of the cluster has answered. Each
 // address is the host:port of a master or a table server; one that is up is
 // enough. If ctx has no deadline, Connect tries for three seconds.
@@ -39,7 +49,6 @@ func (credentials Credentials) Connect(ctx context.Context, addrs ...string) (*C
 	}
 	pool := rpc.NewPool(secure.Credentials(credentials).Over(rpc.NetworkOf(ctx)))
 	c := &Client{pool: pool, inner: client.New(pool, addrs)}
-	c.inner.FollowRelayWidth(ctx)
 	if err := c.inner.Reach(ctx); err != nil {
 		c.Close()
 		return nil, classified(err)

@@ -32,7 +32,7 @@ func (c *Client) describe(ctx context.Context, request *wire.TableName) (table *
 	if err != nil {
 		return nil, err
 	}
-	return table, instanceOf(ctx).CheckTable(table)
+	return table, c.options.Instance.CheckTable(table)
 }
 
 // CreateTable makes a table.
@@ -43,11 +43,12 @@ func (c *Client) CreateTable(ctx context.Context, r *wire.CreateTableRequest) (*
 // AlterTable makes all the changes or none. Like every call that can destroy data, it first
 // finds out which table has the name, so that if it arrives late it spares a later one.
 func (c *Client) AlterTable(ctx context.Context, r *wire.AlterTableRequest) (*schema.Table, error) {
+	var limit *late.Limit
 	if slices.ContainsFunc(r.Changes, func(c schema.Change) bool { return c.Op == schema.Drop }) {
-		ctx = confirming(ctx)
+		limit = confirming()
 	}
 	return onLatest(ctx, r.Name, c.target, func(table *schema.Table) (*schema.Table, error) {
-		if _, err := consent(ctx, table); err != nil {
+		if _, err := c.consent(table); err != nil {
 			return nil, err
 		}
 		if r.Protected != nil && *r.Protected && !table.Protected {
@@ -57,7 +58,7 @@ func (c *Client) AlterTable(ctx context.Context, r *wire.AlterTableRequest) (*sc
 		}
 		aimed := *r
 		aimed.ID, aimed.Version = table.ID, table.Version
-		return toLeader(ctx, c, wire.AlterTable, &aimed, once)
+		return toLeaderWithin(ctx, c, wire.AlterTable, &aimed, once, limit)
 	})
 }
 
@@ -87,13 +88,11 @@ func (c *Client) DropTable(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return onlyError(toLeader(confirming(ctx), c, wire.DropTable, &wire.TableName{Name: name, ID: table.ID}, once))
+	return onlyError(toLeaderWithin(ctx, c, wire.DropTable, &wire.TableName{Name: name, ID: table.ID}, once, confirming()))
 }
 
-// confirming returns the context for a drop of a table or a family. Its terms are renewed, and the master commits it only on a renewal.
-func confirming(ctx context.Context) context.Context {
-	return late.WithLimit(ctx, &late.Limit{Length: dropLimit})
-}
+// confirming returns the limit for a drop of a table or a family. Its terms are renewed, and the master commits it only on a renewal.
+func confirming() *late.Limit { return &late.Limit{Length: dropLimit} }
 
 // ListTables returns the definition of every table.
 func (c *Client) ListTables(ctx context.Context) ([]schema.Table, error) {
@@ -101,7 +100,7 @@ func (c *Client) ListTables(ctx context.Context) ([]schema.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(*tables, func(t schema.Table) bool { return !instanceOf(ctx).Shows(t.Instance) }), nil
+	return slices.DeleteFunc(*tables, func(t schema.Table) bool { return !c.options.Instance.Shows(t.Instance) }), nil
 }
 
 // dropLimit is how long the orders of a drop may be applied after their last renewal. A drop whose outcome is unknown waits
@@ -141,9 +140,9 @@ func (c *Client) DropRows(ctx context.Context, name string, r keys.Range) error 
 	return nil
 }
 
-// dropWithConsent is dropOnce for the table's present definition, if ctx has a Guard.
+// dropWithConsent is dropOnce for the table's present definition, if the client has a Guard.
 func (c *Client) dropWithConsent(ctx context.Context, table *schema.Table, r keys.Range, length time.Duration) (*wire.DropRowsReply, error) {
-	if guardOf(ctx) == nil {
+	if c.options.Guard == nil {
 		return c.dropOnce(ctx, table, r, length)
 	}
 	return onLatest(ctx, table.Name, c.target, func(now *schema.Table) (*wire.DropRowsReply, error) {
@@ -156,7 +155,7 @@ func (c *Client) dropWithConsent(ctx context.Context, table *schema.Table, r key
 
 // dropOnce takes a ticket and sends one drop with it. Once it has returned, that can take no later write.
 func (c *Client) dropOnce(ctx context.Context, table *schema.Table, r keys.Range, length time.Duration) (*wire.DropRowsReply, error) {
-	version, err := consent(ctx, table)
+	version, err := c.consent(table)
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +164,7 @@ func (c *Client) dropOnce(ctx context.Context, table *schema.Table, r keys.Range
 		return nil, err
 	}
 	request, limit := &wire.DropRowsRequest{Name: table.Name, ID: table.ID, Range: r, Ticket: *ticket, Version: version}, &late.Limit{Length: length}
-	reply, err := toLeader(late.WithLimit(ctx, limit), c, wire.DropRows, request, once)
+	reply, err := toLeaderWithin(ctx, c, wire.DropRows, request, once, limit)
 	if err != nil {
 		if !errs.KindOf(err).Refused() {
 			c.unresolvedDrops.add(table.ID, r, *ticket)
@@ -186,7 +185,7 @@ func (c *Client) outlastDrop(request *wire.DropRowsRequest, ends time.Time) {
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), ends) // The caller's has often ended.
 	defer cancel()
-	if _, err := toLeader(ctx, c, wire.CancelDrops, request, repeatable); err == nil || errs.Is(err, errs.NotFound) {
+	if _, err := toLeader(ctx, c.plain, wire.CancelDrops, request, repeatable); err == nil || errs.Is(err, errs.NotFound) {
 		c.unresolvedDrops.settle(request.ID, request.Range, request.Ticket)
 		return
 	}
@@ -314,13 +313,20 @@ const (
 
 func toLeader[Request, Reply any](
 	ctx context.Context, c *Client, method rpc.Method[Request, Reply], request *Request, again resending,
+) (*Reply, error) {
+	return toLeaderWithin(ctx, c, method, request, again, nil)
+}
+
+// toLeaderWithin is toLeader for a change that the master passes on. The limit may be nil.
+func toLeaderWithin[Request, Reply any](
+	ctx context.Context, c *Client, method rpc.Method[Request, Reply], request *Request, again resending, limit *late.Limit,
 ) (reply *Reply, err error) {
-	if p := promptness(ctx); p != nil && again == once {
-		if err := p.callerWaits(ctx); err != nil {
+	if p := c.options.Prompt; p != nil && again == once {
+		if err := p.CallerWaits(ctx); err != nil {
 			return nil, err
 		}
 	}
-	ctx = late.WithNeed(ctx)
+	change := &late.Change{Limit: limit}
 	directory, doubtful := c.directory.Get, false
 	err = c.retrying(ctx, func() error {
 		d, err := directory(ctx)
@@ -331,11 +337,11 @@ func toLeader[Request, Reply any](
 		if d.Leader == "" {
 			return errs.New(errs.Unreachable, "no master leads the cluster: check that most of its masters are running")
 		}
-		if late.CarrierOf(request) != nil && (again == once || promptness(ctx) != nil) {
+		if late.CarrierOf(request) != nil && (again == once || c.options.Prompt != nil) {
 			began := time.Now()
-			reply, err = sendOwnChange(ctx, c, d.Leader, method, *request, c.judgeLeader(d.Leader))
+			reply, err = sendOwnChange(ctx, c, change, d.Leader, method, *request, c.judgeLeader(d.Leader))
 			if takesLaterWrites(string(method)) && errs.Is(err, errs.Busy) {
-				late.Lengthen(ctx, time.Since(began))
+				limit.Lengthen(time.Since(began))
 			}
 		} else {
 			reply, err = watched(ctx, c, d.Leader, method, request, c.judgeLeader(d.Leader))

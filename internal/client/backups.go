@@ -26,7 +26,7 @@ func (c *Client) Backup(ctx context.Context, name string) (*schema.Backup, error
 	if err != nil {
 		return nil, err
 	}
-	return b, instanceOf(ctx).CheckBackup(b)
+	return b, c.options.Instance.CheckBackup(b)
 }
 
 // ListBackups describes them all, in order of name.
@@ -35,7 +35,7 @@ func (c *Client) ListBackups(ctx context.Context) ([]schema.Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(*backups, func(b schema.Backup) bool { return !instanceOf(ctx).Shows(b.Instance) }), nil
+	return slices.DeleteFunc(*backups, func(b schema.Backup) bool { return !c.options.Instance.Shows(b.Instance) }), nil
 }
 
 // ExpireBackup sets when a backup will be deleted, in microseconds. Zero is never.
@@ -64,7 +64,7 @@ func (c *Client) describeBackup(ctx context.Context, name string) (*schema.Table
 	if err != nil {
 		return nil, err
 	}
-	return table, instanceOf(ctx).CheckTable(table)
+	return table, c.options.Instance.CheckTable(table)
 }
 
 // BackupTable returns the table that holds a backup, and that table's tablets.

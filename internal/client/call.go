@@ -238,12 +238,12 @@ var errSharerGaveUp = errs.New(errs.Busy, "not sent, because a write that shared
 func (c *call) begin(s *late.Sender, h *late.Heard) (_ *late.Attempt, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	callers := make([]context.Context, len(c.parts))
+	callers := make([]late.Caller, len(c.parts))
 	for i, p := range c.parts {
 		if p == nil {
 			return nil, errSharerGaveUp
 		}
-		callers[i] = p.write.ctx
+		callers[i] = late.Caller{Context: p.write.ctx, Change: p.write.change}
 	}
 	c.attempt, err = s.Begin(h, c.bytes, callers...)
 	return c.attempt, err

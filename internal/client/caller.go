@@ -17,13 +17,31 @@ import (
 // answerLife is how long an answer lets a write be queued, and how long callers that share a call wait for each other's answers.
 const answerLife = 100 * time.Millisecond
 
-// caller is the one for whom a gateway makes a write.
+// Caller is the one for whom a gateway makes a write.
+type Caller struct {
+	// Asked is when a question was asked that the caller has just answered.
+	Asked time.Time
+	// Waits asks again. Its errors are refusals.
+	Waits func(context.Context) error
+	// WaitsUrgently, unless it is nil, takes its place when a call that is about to be sent, or a place at a server, waits for the answer.
+	WaitsUrgently func(context.Context) error
+	// Sender, unless it is zero, is the random number of a caller that has one context after another. Its own writes then do not refuse its later ones.
+	Sender uint64
+	// Lone is for a caller that can be asked only a few times. Its writes share no call, which
+	// would have to be made again, with a new question, whenever another caller is slow to answer.
+	Lone bool
+	// Patient has CheckAndMutate and Modify wait out pushback.
+	Patient bool
+}
+
+// caller is a Caller with what has been heard from it.
 type caller struct {
-	ctx   context.Context
-	waits func(context.Context) error
-	id    uint64
-	came  time.Time   // When it was first asked. A write that was given up came before any that was made afterwards.
-	alone atomic.Bool // It has kept others waiting, and shares no more calls.
+	ctx                  context.Context
+	waits, waitsUrgently func(context.Context) error
+	id                   uint64
+	patient              bool
+	came                 time.Time   // When it was first asked. A write that was given up came before any that was made afterwards.
+	alone                atomic.Bool // It has kept others waiting, and shares no more calls.
 
 	mu              sync.Mutex // Guards the fields below.
 	asked, answered time.Time  // The latest question that it has answered.
@@ -31,31 +49,21 @@ type caller struct {
 
 type callerKey struct{}
 
-// WithCaller returns a context for a gateway's write, whose caller has just answered a question that was asked at some time. The write
-// then undoes none that was made after the caller gave up, heard or not. callerWaits asks again. Its errors are refusals.
-func WithCaller(ctx context.Context, asked time.Time, callerWaits func(context.Context) error) context.Context {
-	return WithSender(ctx, rand.Uint64()|1, asked, callerWaits)
-}
-
-// WithLoneCaller is WithCaller for a caller that can be asked only a few times. Its writes share no
-// call, which would have to be made again, with a new question, whenever another caller is slow to answer.
-func WithLoneCaller(ctx context.Context, asked time.Time, callerWaits func(context.Context) error) context.Context {
-	ctx = WithCaller(ctx, asked, callerWaits)
-	callerOf(ctx).alone.Store(true)
-	return ctx
-}
-
-// WithSender is WithCaller for a caller that has one context after another.
-// They have the same random sender, so that its own writes do not refuse its later ones.
-func WithSender(ctx context.Context, sender uint64, asked time.Time, callerWaits func(context.Context) error) context.Context {
-	c := &caller{ctx: ctx, waits: callerWaits, id: sender, came: asked, asked: asked, answered: time.Now()}
+// WithCaller returns a context for a gateway's write. The write then undoes none that was made after the caller gave up, heard or not.
+func WithCaller(ctx context.Context, from Caller) context.Context {
+	c := &caller{
+		ctx: ctx, waits: from.Waits, waitsUrgently: from.WaitsUrgently, id: from.Sender, patient: from.Patient,
+		came: from.Asked, asked: from.Asked, answered: time.Now(),
+	}
+	if c.waitsUrgently == nil {
+		c.waitsUrgently = c.waits
+	}
+	if c.id == 0 {
+		c.id = rand.Uint64() | 1
+	}
+	c.alone.Store(from.Lone)
 	return context.WithValue(ctx, callerKey{}, c)
 }
-
-type urgentKey struct{}
-
-// Urgent tells a callerWaits whether a call that is about to be sent, or a place at a server, is waiting for the answer.
-func Urgent(ctx context.Context) bool { return ctx.Value(urgentKey{}) != nil }
 
 // callerOf returns nil unless ctx is from WithCaller.
 func callerOf(ctx context.Context) *caller {
@@ -69,9 +77,9 @@ func (c *caller) last() (asked, answered time.Time) {
 	return c.asked, c.answered
 }
 
-func (c *caller) ask(ctx context.Context) error {
+func (c *caller) ask(ctx context.Context, waits func(context.Context) error) error {
 	asked := time.Now()
-	if err := c.waits(ctx); err != nil {
+	if err := waits(ctx); err != nil {
 		return err
 	}
 	c.mu.Lock()
@@ -90,7 +98,7 @@ func (c *caller) check() error {
 	if _, answered := c.last(); time.Since(answered) < answerLife {
 		return nil
 	}
-	return c.ask(c.ctx)
+	return c.ask(c.ctx, c.waits)
 }
 
 // checkBriefly is check for a write that others wait for.
@@ -103,6 +111,8 @@ func (c *caller) checkBriefly() (err error) {
 	}
 	return err
 }
+
+func (c *caller) isPatient() bool { return c != nil && c.patient }
 
 func (c *caller) isAlone() bool { return c != nil && c.alone.Load() }
 
@@ -165,9 +175,9 @@ func (b callerSet) waitedSince(since time.Time) (time.Time, error) {
 			limit += 2 * answered.Sub(asked)
 		}
 		asking.Go(func() {
-			ctx, cancel := context.WithTimeout(context.WithValue(c.ctx, urgentKey{}, true), limit)
+			ctx, cancel := context.WithTimeout(c.ctx, limit)
 			defer cancel()
-			if c.ask(ctx) != nil {
+			if c.ask(ctx, c.waitsUrgently) != nil {
 				c.alone.Store(true)
 			}
 		})

@@ -31,9 +31,9 @@ func TestASharedCallHasAGatewaysWritesInTheOrderInWhichTheyCame(t *testing.T) {
 			write(t.Context(), fmt.Sprint("a", i), "v")
 		}
 		waits := func(context.Context) error { return nil }
-		earlier := client.WithCaller(t.Context(), time.Now(), waits)
+		earlier := client.WithCaller(t.Context(), client.Caller{Asked: time.Now(), Waits: waits})
 		time.Sleep(time.Millisecond)
-		write(client.WithCaller(t.Context(), time.Now(), waits), "b", "later")
+		write(client.WithCaller(t.Context(), client.Caller{Asked: time.Now(), Waits: waits}), "b", "later")
 		write(earlier, "b", "earlier")
 		running.Wait()
 		wantValues(t, c, "b", "earlier", "later")
@@ -50,14 +50,14 @@ func TestCallersThatAreSlowOrCutOffDoNotHoldUpThoseWhoShareTheirCall(t *testing.
 				answer := []time.Duration{time.Millisecond, 2 * time.Second, time.Hour}[i%3]
 				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 				defer cancel()
-				failures := table.Write(client.WithCaller(ctx, began.Add(-time.Millisecond), func(ctx context.Context) error {
+				failures := table.Write(client.WithCaller(ctx, client.Caller{Asked: began.Add(-time.Millisecond), Waits: func(ctx context.Context) error {
 					select {
 					case <-time.After(answer):
 						return nil
 					case <-ctx.Done():
 						return errs.New(errs.Unreachable, "no answer")
 					}
-				}), puts(row, "v"), nil)
+				}}), puts(row, "v"), nil)
 				switch took := time.Since(began); {
 				case answer == time.Hour:
 					if wantValues(t, c, row); failures == nil || !errs.KindOf(failures[0]).Refused() {

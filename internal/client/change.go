@@ -17,25 +17,12 @@ const attemptsAtOnce = 2
 // resumesAtOnce is how often a write is sent again to take the place that its refusal has given it. Once is enough, unless the place has lapsed.
 const resumesAtOnce = 3
 
-type promptKey struct{}
-
-// Promptly returns a context that ends as soon as a call to the leading master is found to have been held up on its way.
-// It is for a gateway's drops. Their callers may have given up unheard, and a new ticket or ID would take what they have made since.
-// For the same reason callerWaits must succeed after the ticket or the ID has been taken, and before the change is sent.
-func Promptly(ctx context.Context, callerWaits func(context.Context) error) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	return context.WithValue(ctx, promptKey{}, &prompt{cancel, callerWaits}), cancel
-}
-
-type prompt struct {
-	giveUp      context.CancelFunc
-	callerWaits func(context.Context) error
-}
-
-// promptness returns nil unless ctx is from Promptly.
-func promptness(ctx context.Context) *prompt {
-	p, _ := ctx.Value(promptKey{}).(*prompt)
-	return p
+// Prompt is for a gateway's drops. Their callers may have given up unheard, and a new ticket or ID would take what they have made since.
+type Prompt struct {
+	// GiveUp must end the call's context. It is called as soon as a call to the leading master is found to have been held up on its way.
+	GiveUp context.CancelFunc
+	// CallerWaits must succeed after the ticket or the ID has been taken, and before the change is sent.
+	CallerWaits func(context.Context) error
 }
 
 // takesLaterWrites reports whether a change takes what has been written since it was asked for.
@@ -59,15 +46,15 @@ func sendChange[Request, Reply any](
 		if err != nil {
 			return nil, nil, harmless(err)
 		}
-		if p := promptness(ctx); p != nil && takesLaterWrites(string(method)) {
-			if err := p.callerWaits(ctx); err != nil {
+		if p := c.options.Prompt; p != nil && takesLaterWrites(string(method)) {
+			if err := p.CallerWaits(ctx); err != nil {
 				return nil, nil, err
 			}
 		}
 		if attempt, err = begin(sender, heard); err != nil {
 			return nil, nil, err
 		}
-		if promptness(ctx) != nil { // Only a renewal shows that a gateway's caller still waits.
+		if c.options.Prompt != nil { // Only a renewal shows that a gateway's caller still waits.
 			attempt.Wanted = late.LongAgo
 		}
 		late.CarrierOf(request).Validity = &attempt.Validity
@@ -88,8 +75,8 @@ func sendChange[Request, Reply any](
 			break
 		}
 		overdue++
-		if p := promptness(ctx); p != nil && attempt.RanOut() {
-			p.giveUp()
+		if p := c.options.Prompt; p != nil && attempt.RanOut() {
+			p.GiveUp()
 			break
 		}
 	}
@@ -110,8 +97,8 @@ func resuming(begin begin, earlier *late.Attempt, place time.Duration) begin {
 // renewer renews a gateway's attempt only while its own caller is known to wait.
 func (c *Client) renewer(addr string) late.Renewer {
 	return func(ctx context.Context, renewal *late.Validity) error {
-		if p := promptness(ctx); p != nil {
-			if err := p.callerWaits(ctx); err != nil {
+		if p := c.options.Prompt; p != nil {
+			if err := p.CallerWaits(ctx); err != nil {
 				return err
 			}
 		}
@@ -121,12 +108,14 @@ func (c *Client) renewer(addr string) late.Renewer {
 
 // sendOwnChange is sendChange for a request of one caller. Once it has returned, the request can no longer begin to be applied.
 func sendOwnChange[Request, Reply any](
-	ctx context.Context, c *Client, addr string, method rpc.Method[Request, Reply], request Request, hopeless judge,
+	ctx context.Context, c *Client, change *late.Change, addr string, method rpc.Method[Request, Reply], request Request, hopeless judge,
 ) (*Reply, error) {
 	var behalf callerSet
 	behalf.add(callerOf(ctx))
 	reply, attempt, err := sendChange(ctx, c, addr, method, &request, hopeless,
-		behalf.of(func(s *late.Sender, h *late.Heard) (*late.Attempt, error) { return s.Begin(h, 0, ctx) }))
+		behalf.of(func(s *late.Sender, h *late.Heard) (*late.Attempt, error) {
+			return s.Begin(h, 0, late.Caller{Context: ctx, Change: change})
+		}))
 	c.outlast(ctx, addr, attempt, err)
 	return reply, err
 }

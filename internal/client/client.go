@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
@@ -25,6 +24,14 @@ import (
 
 // Client is safe for concurrent use. It has nothing to close but its pool.
 type Client struct {
+	*shared
+	options Options
+}
+
+// shared is the state of a client, and of all that With has derived from it.
+type shared struct {
+	plain *Client // The one with no options, for work that is not one caller's.
+
 	pool            *rpc.Pool
 	directory       *locate.Directory
 	maps            sync.Map           // From name to *locate.Map, of tables found to exist.
@@ -43,7 +50,8 @@ type Client struct {
 // New returns a client of the cluster that has a master or a server at one of
 // the seeds. It makes no call until it is used.
 func New(pool *rpc.Pool, seeds []string) *Client {
-	c := &Client{pool: pool, directory: locate.NewDirectory(pool, seeds), backlog: newBacklog()}
+	c := &Client{shared: &shared{pool: pool, directory: locate.NewDirectory(pool, seeds), backlog: newBacklog()}}
+	c.plain = c
 	c.relays.client, c.relays.width = c, relayWidth()
 	return c
 }
@@ -93,14 +101,6 @@ func (t *Table) Tablets(ctx context.Context) (tablets []wire.Location, err error
 	return tablets, err
 }
 
-type tableKey struct{}
-
-// WithTable returns a context under which reads and writes refuse a table that was made after the one with this ID.
-// It is for a job of many calls, whose table may be dropped and made again between them.
-func WithTable(ctx context.Context, id ids.Table) context.Context {
-	return context.WithValue(ctx, tableKey{}, id)
-}
-
 // open returns the map of the table. Its errors are refusals.
 func (t *Table) open(ctx context.Context) (*locate.Map, error) {
 	m, err := t.openByName(ctx)
@@ -114,7 +114,7 @@ func (t *Table) open(ctx context.Context) (*locate.Map, error) {
 		return nil, err
 	}
 	// IDs only rise. The map of an earlier table is forgotten as soon as it is used.
-	if id, given := ctx.Value(tableKey{}).(ids.Table); given && m.Table() > id {
+	if id := t.client.options.TableID; id != 0 && m.Table() > id {
 		return nil, errs.New(errs.NotFound, "table %q was dropped meanwhile, and another has its name", t.name)
 	}
 	return m, nil

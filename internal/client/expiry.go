@@ -21,5 +21,5 @@ func (c *Client) Cutoffs(ctx context.Context, name string) (map[string]int64, er
 	if d.Cutoffs == nil {
 		d.Cutoffs = d.Families.Cutoffs(func(age time.Duration) int64 { return time.Now().UnixMicro() - age.Microseconds() })
 	}
-	return d.Cutoffs, instanceOf(ctx).CheckTable(&d.Table)
+	return d.Cutoffs, c.options.Instance.CheckTable(&d.Table)
 }

@@ -14,22 +14,9 @@ import (
 // the table has that very version. If it is altered first, the guard is asked again.
 type Guard func(*schema.Table) error
 
-type guardKey struct{}
-
-// WithGuard returns a context under which AlterTable, DropRows and CheckAndMutate heed a guard.
-// For CheckAndMutate the guard is the only condition: give it no predicate, and the same mutations twice.
-func WithGuard(ctx context.Context, g Guard) context.Context {
-	return context.WithValue(ctx, guardKey{}, g)
-}
-
-func guardOf(ctx context.Context) Guard {
-	g, _ := ctx.Value(guardKey{}).(Guard)
-	return g
-}
-
-// consent asks the guard of ctx, and returns the version for which its answer holds. With no guard that is zero: any.
-func consent(ctx context.Context, table *schema.Table) (version uint64, _ error) {
-	guard := guardOf(ctx)
+// consent asks the client's guard, and returns the version for which its answer holds. With no guard that is zero: any.
+func (c *Client) consent(table *schema.Table) (version uint64, _ error) {
+	guard := c.options.Guard
 	if guard == nil {
 		return 0, nil
 	}
@@ -41,7 +28,7 @@ func consent(ctx context.Context, table *schema.Table) (version uint64, _ error)
 
 // canProtect keeps a caller that relies on guards from taking the word of a leader that ignores them.
 func (c *Client) canProtect(ctx context.Context, table string) error {
-	if guardOf(ctx) == nil {
+	if c.options.Guard == nil {
 		return nil
 	}
 	_, err := toLeader(ctx, c, wire.CanProtect, &wire.TableName{Name: table}, repeatable)
@@ -51,14 +38,14 @@ func (c *Client) canProtect(ctx context.Context, table string) error {
 	return err
 }
 
-// mutateWithConsent changes a row if the guard of ctx lets it.
+// mutateWithConsent changes a row if the client's guard lets it.
 func (t *Table) mutateWithConsent(ctx context.Context, row []byte, cells []cell.Cell) error {
 	reply, err := onLatest(ctx, t.name, t.client.target, func(table *schema.Table) (*wire.CheckAndMutateReply, error) {
-		version, err := consent(ctx, table)
+		version, err := t.client.consent(table)
 		if err != nil {
 			return nil, err
 		}
-		return toOwner(WithTable(ctx, table.ID), t, row, wire.CheckAndMutate, func(id ids.Table) *wire.CheckAndMutateRequest {
+		return toOwner(ctx, t.With(Options{TableID: table.ID}), row, wire.CheckAndMutate, func(id ids.Table) *wire.CheckAndMutateRequest {
 			return &wire.CheckAndMutateRequest{Table: id, Row: row, Then: cells, Else: cells, Version: version}
 		})
 	})

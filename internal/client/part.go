@@ -50,6 +50,9 @@ func (p *part) add(e entry) {
 func (p *part) finish(failures []error, err error) {
 	p.failures, p.err = failures, err
 	w, signal := p.write, p.write.wake
+	if job := w.table.client.options.Job; job != nil && err == nil {
+		job.acknowledged.Add(int64(len(p.entries) - countErrors(failures)))
+	}
 	if w.acknowledged != nil && err == nil {
 		w.acknowledged(len(p.entries) - countErrors(failures))
 	}

@@ -13,11 +13,11 @@ import (
 func TestBugAJobsWriteWaitsOutPushbackWhileItsOthersGetOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const othersFor = 5 * timeout
-		c, ctx, began := &Client{directory: new(locate.Directory)}, WithSharedProgress(t.Context()), time.Now()
+		c, ctx, began := &Client{&shared{directory: new(locate.Directory)}, Options{Job: new(Job)}}, t.Context(), time.Now()
 		refusal := errs.New(errs.Busy, "the token is over its limit")
 		for r := new(retry); c.wait(ctx, r, refusal) == nil; {
 			if time.Since(began) < othersFor {
-				ctx.Value(acknowledgedKey{}).(func(int))(1)
+				c.options.Job.acknowledged.Add(1)
 			}
 		}
 		if took := time.Since(began); took < othersFor || took > othersFor+2*timeout {

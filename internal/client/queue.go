@@ -86,7 +86,7 @@ func (c *Client) lockQueue(to destination) *queue {
 	for {
 		found, ok := c.queues.Load(to)
 		if !ok {
-			found, _ = c.queues.LoadOrStore(to, &queue{client: c, to: to})
+			found, _ = c.queues.LoadOrStore(to, &queue{client: c.plain, to: to})
 		}
 		q := found.(*queue)
 		q.mu.Lock()

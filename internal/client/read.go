@@ -60,7 +60,7 @@ func (t *Table) Read(ctx context.Context, q Query, sink Sink) (wire.ReadStats, e
 	if q.Limit < 0 {
 		return wire.ReadStats{}, errs.New(errs.Invalid, "the limit is %d rows: give a positive number, or 0 for none", q.Limit)
 	}
-	if ctx.Value(locatingKey{}) != nil {
+	if t.client.options.OnlyLocate {
 		return wire.ReadStats{}, t.locate(ctx, q.Ranges)
 	}
 	s := scans.Get().(*scan)

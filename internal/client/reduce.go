@@ -96,7 +96,7 @@ func (t *Table) Latest(ctx context.Context, prefixes [][]byte, q Query) ([]block
 			switch o, p := reply.Outcomes[i], pieces[i]; {
 			case o.NotServing:
 			case o.Large:
-				rows[p.of], err = t.lastByScan(WithTable(ctx, s.tablets.Table()), p.Range, q.Filter)
+				rows[p.of], err = t.With(Options{TableID: s.tablets.Table()}).lastByScan(ctx, p.Range, q.Filter)
 			case o.From < 0 || o.From > o.To || o.To > cells.Len():
 				err = errs.New(errs.Corrupt, "an answer names cells %d to %d of a block of %d", o.From, o.To, cells.Len())
 			case o.From < o.To:

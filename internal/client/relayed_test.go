@@ -18,10 +18,10 @@ func TestARelayThatRefusesATokenOverItsLimitHasNotFailed(t *testing.T) {
 			inCluster(t, func(t *testing.T, c *wiretest.Cluster, _ *client.Table) {
 				c.RelayRefusal = errs.New(errs.Busy, "over its limit")
 				writer, waitedOut := client.New(c.Pool, []string{wiretest.Master}), false
-				writer.FollowRelayWidth(client.WithRelayWidth(t.Context(), width))
-				ctx := client.WithRetryListener(t.Context(), func(err error) {
+				writer.SetRelayWidth(width)
+				ctx := client.WithTrace(t.Context(), client.Trace{Retrying: func(err error) {
 					waitedOut = waitedOut || strings.Contains(err.Error(), "over its limit")
-				})
+				}})
 				testkit.Check(t, errors.Join(writer.Table(wiretest.Table).Write(ctx, puts("a", "v", "h", "v", "p", "v"), nil)...))
 				if c.Calls(string(wire.RelayWrite), "s0") == 0 || c.Calls(string(wire.RelayReadings), wiretest.Servers[:]...) != 1 || c.Calls(string(wire.RelayWrite), "s1", "s2") > 0 {
 					t.Error("the writer did not keep to its relay and its readings")

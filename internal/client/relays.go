@@ -45,19 +45,8 @@ func relayWidth() int {
 	return defaultRelayWidth
 }
 
-type relayWidthKey struct{}
-
-// WithRelayWidth returns a context in which a test connects a client whose writes to so many servers are wide.
-func WithRelayWidth(ctx context.Context, servers int) context.Context {
-	return context.WithValue(ctx, relayWidthKey{}, servers)
-}
-
-// FollowRelayWidth applies WithRelayWidth, if ctx is from that. The client must not have been used.
-func (c *Client) FollowRelayWidth(ctx context.Context) {
-	if servers, given := ctx.Value(relayWidthKey{}).(int); given {
-		c.relays.width = servers
-	}
-}
+// SetRelayWidth makes writes to so many servers wide, for a test. The client must not have written yet.
+func (c *Client) SetRelayWidth(servers int) { c.relays.width = servers }
 
 // relays is what a client knows of the cluster's groups. It is all a hint, and is fetched only while the client makes wide writes.
 type relays struct {

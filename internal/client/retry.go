@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
@@ -27,7 +26,7 @@ type retry struct {
 	backoff backoff.Backoff
 	since   time.Time // Of the first failure.
 	busy    lastBusy
-	shared  int64 // What the count of WithSharedProgress was then.
+	shared  int64 // What the count of Options.Job was then.
 }
 
 // lastBusy is the latest refusal by a node that had too much to do, held a token to its limit, or found a file damaged.
@@ -48,29 +47,6 @@ func (b *lastBusy) explain(err error) error {
 	return fmt.Errorf("%w (an earlier attempt was refused: %s)", err, b.err.Error())
 }
 
-type listenerKey struct{}
-
-// WithRetryListener returns a context under which a call tells of each failure that it waits out.
-func WithRetryListener(ctx context.Context, listen func(error)) context.Context {
-	return context.WithValue(ctx, listenerKey{}, listen)
-}
-
-type progressKey struct{}
-
-// WithSharedProgress returns a context whose writes are one job: none gives up on a busy server while others are being acknowledged.
-// It takes the place of WithAcknowledged.
-func WithSharedProgress(ctx context.Context) context.Context {
-	count := new(atomic.Int64)
-	return WithAcknowledged(context.WithValue(ctx, progressKey{}, count), func(entries int) { count.Add(int64(entries)) })
-}
-
-type patientKey struct{}
-
-// WaitOutPushback returns a context under which CheckAndMutate and Modify wait out pushback.
-func WaitOutPushback(ctx context.Context) context.Context {
-	return context.WithValue(ctx, patientKey{}, true)
-}
-
 // errWaitedOut marks a refusal that the caller may retry, but the client does not: the master has used up the call's timeout.
 var errWaitedOut = errors.New("not sent")
 
@@ -82,14 +58,14 @@ func (c *Client) wait(ctx context.Context, r *retry, err error) error {
 }
 
 func (c *Client) pause(ctx context.Context, r *retry, err error) error {
-	if listen, ok := ctx.Value(listenerKey{}).(func(error)); ok {
+	if listen := traceOf(ctx).Retrying; listen != nil {
 		listen(err)
 	}
 	if errors.Is(err, errWaitedOut) {
 		return err
 	}
-	if count, ok := ctx.Value(progressKey{}).(*atomic.Int64); ok && errs.Is(err, errs.Busy) && count.Load() != r.shared {
-		r.since, r.shared = time.Now(), count.Load()
+	if job := c.options.Job; job != nil && errs.Is(err, errs.Busy) && job.acknowledged.Load() != r.shared {
+		r.since, r.shared = time.Now(), job.acknowledged.Load()
 	} else if r.since.IsZero() {
 		r.since = time.Now()
 	}
@@ -125,7 +101,7 @@ func (c *Client) retrying(ctx context.Context, try func() error) error {
 	var r retry
 	for {
 		err := try()
-		if err == nil || !errs.KindOf(err).Retryable() || pushedBack(err) && ctx.Value(patientKey{}) == nil {
+		if err == nil || !errs.KindOf(err).Retryable() || pushedBack(err) && !callerOf(ctx).isPatient() {
 			return r.busy.explain(err)
 		}
 		if err := c.wait(ctx, &r, err); err != nil {

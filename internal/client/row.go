@@ -19,11 +19,11 @@ import (
 func (t *Table) CheckAndMutate(
 	ctx context.Context, row []byte, predicate *filter.Tree, then, otherwise []cell.Cell,
 ) (bool, error) {
-	if guardOf(ctx) != nil {
+	if t.client.options.Guard != nil {
 		return true, t.mutateWithConsent(ctx, row, then)
 	}
 	reply, err := toOwner(ctx, t, row, wire.CheckAndMutate, func(id ids.Table) *wire.CheckAndMutateRequest {
-		return &wire.CheckAndMutateRequest{Table: id, Row: row, Predicate: predicate, Then: then, Else: otherwise, Milliseconds: inMilliseconds(ctx)}
+		return &wire.CheckAndMutateRequest{Table: id, Row: row, Predicate: predicate, Then: then, Else: otherwise, Milliseconds: t.inMilliseconds()}
 	})
 	if err != nil {
 		return false, err
@@ -66,7 +66,7 @@ func toOwner[Request, Reply any](
 	}
 	c, at := t.client, locate.Place{Key: row}
 	row = append([]byte(nil), row...) // The watch may outlast the call.
-	ctx = late.WithNeed(ctx)
+	change := new(late.Change)
 	err = c.retrying(ctx, func() error {
 		leave, err := c.updates.enter(callerOf(ctx), namedRow{t.name, string(row)})
 		if err != nil {
@@ -84,7 +84,7 @@ func toOwner[Request, Reply any](
 			return err
 		}
 		server := tablet.Server
-		reply, err = sendOwnChange(ctx, c, server.Addr, method, *request(m.Table()), c.judgeWrite(m, server, row))
+		reply, err = sendOwnChange(ctx, c, change, server.Addr, method, *request(m.Table()), c.judgeWrite(m, server, row))
 		if err != nil && ctx.Err() == nil {
 			blame(m, server, at, err)
 		}

@@ -42,7 +42,7 @@ func (u *updates) enter(c *caller, row namedRow) (leave func(), _ error) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	asking := time.AfterFunc(answerLife, func() {
-		for ctx.Err() == nil && c.ask(ctx) == nil {
+		for ctx.Err() == nil && c.ask(ctx, c.waits) == nil {
 			time.Sleep(answerLife)
 		}
 	})

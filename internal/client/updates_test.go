@@ -17,12 +17,12 @@ func TestAGatewayHasFewUpdatesOfARowUnderWayAndPassesOverCallersThatAreCutOff(t 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		for i := range 2000 {
-			c := callerOf(WithCaller(ctx, time.Now(), func(ctx context.Context) error {
+			c := callerOf(WithCaller(ctx, Caller{Asked: time.Now(), Waits: func(ctx context.Context) error {
 				if i%100 != 99 {
 					<-ctx.Done()
 				}
 				return ctx.Err()
-			}))
+			}}))
 			all.Go(func() {
 				leave, err := u.enter(c, namedRow{"t", "a"})
 				if err != nil {

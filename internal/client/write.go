@@ -56,22 +56,15 @@ type WriteOptions struct {
 func (t *Table) WriteWith(ctx context.Context, cells *block.Block, entries []int, options WriteOptions) []error {
 	w := writes.Get().(*write)
 	defer w.release()
-	w.table, w.ctx, w.cells, w.options, w.wake = t, late.WithNeed(ctx), cells, options, notify.NewSignal()
+	w.table, w.ctx, w.cells, w.options, w.wake = t, ctx, cells, options, notify.NewSignal()
 	if w.made = Now(); options.Forwarded {
 		w.made = unknownMoment()
 	}
-	w.caller, w.milliseconds = callerOf(ctx), inMilliseconds(ctx)
-	w.acknowledged, _ = ctx.Value(acknowledgedKey{}).(func(int))
+	w.caller, w.change, w.milliseconds = callerOf(ctx), new(late.Change), t.inMilliseconds()
+	w.acknowledged = traceOf(ctx).Acknowledged
 	w.admit(entries)
 	w.run()
 	return w.failures
-}
-
-type acknowledgedKey struct{}
-
-// WithAcknowledged returns a context whose writes tell f, from any goroutine, each time that a server has acknowledged so many entries.
-func WithAcknowledged(ctx context.Context, f func(entries int)) context.Context {
-	return context.WithValue(ctx, acknowledgedKey{}, f)
 }
 
 // ServerOf returns the last known server of a row, or nil. It makes no call.
@@ -128,7 +121,8 @@ func (t *Table) Wait(ctx context.Context, p *Pacer, refusal error) error {
 type write struct {
 	table        *Table
 	ctx          context.Context
-	caller       *caller // Nil unless it is a gateway's.
+	caller       *caller      // Nil unless it is a gateway's.
+	change       *late.Change // Not pooled, since a shared call may outlast the write.
 	cells        *block.Block
 	options      WriteOptions
 	milliseconds bool // As in wire.WriteRequest.
@@ -136,7 +130,7 @@ type write struct {
 	made         Moment
 	wake         notify.Signal // Raised when returned needs a look.
 
-	acknowledged func(entries int) // Nil, or see WithAcknowledged.
+	acknowledged func(entries int) // Nil, or see Trace.
 
 	pending  []entry  // Not applied, failed or queued. In their given order.
 	refusal  error    // Why entries are pending, if they were refused: the one that asks for the longest wait.
@@ -177,7 +171,7 @@ func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
 	w.refusal, w.busy, w.retry, w.pace, w.failures = nil, lastBusy{}, retry{}, pace{}, nil
 	w.options, w.acknowledged, w.wide, w.insistsUntil, w.crowd = WriteOptions{}, nil, false, time.Time{}, crowding{}
-	w.batch = 0
+	w.change, w.batch = nil, 0
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
 	}

@@ -38,15 +38,16 @@ type load struct {
 // startLoad creates a table, and returns once a write to it has been acknowledged.
 func (c *cluster) startLoad(table string) *load {
 	c.t.Helper()
-	return c.startLoadAs(c.ctx, table, tern.ServerTime)
+	return c.startLoadAs(func(*tern.Client) {}, table, tern.ServerTime)
 }
 
-// startLoadAs is startLoad for a client that connects under some context, and gives its puts some timestamp.
-func (c *cluster) startLoadAs(connecting context.Context, table string, timestamp tern.Timestamp) *load {
+// startLoadAs is startLoad for a client that is prepared in some way, and gives its puts some timestamp.
+func (c *cluster) startLoadAs(prepare func(*tern.Client), table string, timestamp tern.Timestamp) *load {
 	c.t.Helper()
 	c.createTable(table, "f", "--cut", rowKey(2), "--cut", rowKey(3))
-	client, err := tern.Connect(connecting, strings.Split(c.locator[1], ",")...)
+	client, err := tern.Connect(c.ctx, strings.Split(c.locator[1], ",")...)
 	c.must("connecting", err)
+	prepare(client)
 	ctx, cancel := context.WithCancel(c.ctx)
 	l := &load{c: c, table: client.Table(table), name: table, timestamp: timestamp, cancel: cancel}
 	c.t.Cleanup(func() {

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
 )
@@ -43,7 +44,7 @@ func mustReachThisVersion(c *cluster, stores int) {
 
 // startRelayedLoad is startLoad for a client that relays even single puts, if it can.
 func (c *cluster) startRelayedLoad(table string) *load {
-	return c.startLoadAs(client.WithRelayWidth(c.ctx, 1), table, 1000)
+	return c.startLoadAs(func(writer *tern.Client) { client.Public.Inner(writer).SetRelayWidth(1) }, table, 1000)
 }
 
 // mustCount returns once a counter is above zero on some server.

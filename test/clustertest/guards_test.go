@@ -1,7 +1,6 @@
 package clustertest_test
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"time"
@@ -18,14 +17,14 @@ import (
 func TestBugAGuardedChangeHoldsOnlyForTheDefinitionThatWasJudged(t *testing.T) {
 	r := start(t, clustertest.Options{})
 	errProtected := errors.New("it is protected")
-	for name, destroy := range map[string]func(context.Context, string) error{
-		"drop": func(ctx context.Context, table string) error { return r.client.DropRows(ctx, table, tern.All()) },
-		"rule": func(ctx context.Context, table string) error {
-			return r.client.AlterTable(ctx, table, tern.SetRule("f", tern.Rule{MaxAge: time.Hour}))
+	for name, destroy := range map[string]func(*tern.Client, string) error{
+		"drop": func(c *tern.Client, table string) error { return c.DropRows(r.ctx, table, tern.All()) },
+		"rule": func(c *tern.Client, table string) error {
+			return c.AlterTable(r.ctx, table, tern.SetRule("f", tern.Rule{MaxAge: time.Hour}))
 		},
-		"delete": func(ctx context.Context, table string) error {
+		"delete": func(c *tern.Client, table string) error {
 			deletes := []tern.Mutation{tern.DeleteRow()}
-			_, err := r.client.Table(table).CheckAndMutate(ctx, key(1), tern.Filter{}, deletes, deletes)
+			_, err := c.Table(table).CheckAndMutate(r.ctx, key(1), tern.Filter{}, deletes, deletes)
 			return err
 		},
 	} {
@@ -38,7 +37,7 @@ func TestBugAGuardedChangeHoldsOnlyForTheDefinitionThatWasJudged(t *testing.T) {
 		}{{true, errProtected, 1}, {false, nil, 0}} {
 			r.must(r.client.AlterTable(r.ctx, name, tern.SetProtected(false)))
 			looks := 0
-			err := destroy(client.WithGuard(r.ctx, func(seen *schema.Table) error {
+			err := destroy(client.Derive(r.client, client.Options{Guard: func(seen *schema.Table) error {
 				if looks++; looks == 1 {
 					r.must(r.client.AlterTable(r.ctx, name, tern.SetProtected(round.protect)))
 				}
@@ -46,7 +45,7 @@ func TestBugAGuardedChangeHoldsOnlyForTheDefinitionThatWasJudged(t *testing.T) {
 					return errProtected
 				}
 				return nil
-			}), name)
+			}}), name)
 			if rows := r.count(table); !errors.Is(err, round.err) || rows != round.rows || looks != 2 {
 				t.Errorf("%s, protected meanwhile %v: it gave %v after %d looks, and left %d rows", name, round.protect, err, looks, rows)
 			}

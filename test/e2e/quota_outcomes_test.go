@@ -26,8 +26,9 @@ import (
 
 // waysToWrite returns a write of one row for each API. An error is api.ErrRefused if that API says that nothing was applied.
 func (r *rig) waysToWrite(c api.Credentials) map[string]func(ctx context.Context, row []byte) error {
-	relaying, err := c.Connect(client.WithRelayWidth(r.ctx, 1), r.Seeds()...)
+	relaying, err := c.Connect(r.ctx, r.Seeds()...)
 	r.must(err)
+	client.Public.Inner(relaying).SetRelayWidth(1)
 	r.Cleanup(relaying.Close)
 	table, gateway := r.connectAs(c).Table(rigTable), bigtablepb.NewBigtableClient(r.gatewayOf(r.node("server-1"), c))
 	put := api.Put("f", nil, 1000, nil)

@@ -164,10 +164,26 @@ func (c *cluster) connect(ctx context.Context) (*tern.Client, error) {
 	for _, n := range slices.Concat(c.masters, c.servers) {
 		seeds = append(seeds, n.Name)
 	}
-	if c.allRelayed {
-		ctx = client.WithRelayWidth(ctx, 1)
+	connected, err := tern.Connect(rpc.WithNetwork(ctx, h.Start()), seeds...)
+	if err == nil && c.allRelayed {
+		client.Public.Inner(connected).SetRelayWidth(1)
 	}
-	return tern.Connect(rpc.WithNetwork(ctx, h.Start()), seeds...)
+	return connected, err
+}
+
+// connectRelaying is connect for a client whose writes to so many servers are wide.
+func (c *cluster) connectRelaying(ctx context.Context, width int) (*tern.Client, error) {
+	connected, err := c.connect(ctx)
+	if err == nil && !c.allRelayed {
+		client.Public.Inner(connected).SetRelayWidth(width)
+	}
+	return connected, err
+}
+
+// promptly returns a context and a client for a drop, as a gateway would make them.
+func promptly(ctx context.Context, c *tern.Client, callerWaits func(context.Context) error) (context.Context, *tern.Client, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	return ctx, client.Derive(c, client.Options{Prompt: &client.Prompt{GiveUp: cancel, CallerWaits: callerWaits}}), cancel
 }
 
 func (c *cluster) nodes() []*node { return slices.Concat(c.masters, c.servers, c.stores) }

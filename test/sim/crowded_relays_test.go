@@ -11,7 +11,6 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
-	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/cluster/relaygroup"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/relay"
@@ -43,7 +42,7 @@ func onLargeStage(t *testing.T, scenario func(*largeStage)) {
 				large.owners = append(large.owners, n)
 			}
 		}
-		large.writer, err = st.connect(client.WithRelayWidth(ctx, 1))
+		large.writer, err = st.connectRelaying(ctx, 1)
 		st.must(err)
 		large.host = st.clients[len(st.clients)-1]
 		st.must(large.writeAll("f", "first"))

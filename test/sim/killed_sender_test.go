@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -224,15 +223,16 @@ func TestADropWhoseSenderDiesAtAnyStepTakesNobodysNextWrite(t *testing.T) {
 func TestADropWhoseBigtableCallerHasGoneTakesNobodysNextWrite(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		var gone atomic.Bool
-		ctx, cancel := client.Promptly(st.within(3*time.Second), func(ctx context.Context) error {
+		within := st.within(3 * time.Second)
+		gateway := st.distantClient("gateway", 0)
+		defer gateway.Close()
+		ctx, other, cancel := promptly(within, gateway, func(ctx context.Context) error {
 			if gone.Load() {
 				<-ctx.Done()
 			}
 			return ctx.Err()
 		})
 		defer cancel()
-		other := st.distantClient("gateway", 0)
-		defer other.Close()
 		order := st.once(world.Tardy, step(st.master.Host, string(control.Do), st.owner.Host))
 		ended := make(chan error)
 		go func() { ended <- other.DropRows(ctx, notes, tern.Keys([]byte("a"))) }()

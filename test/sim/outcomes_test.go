@@ -13,7 +13,6 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
-	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/cluster/relaygroup"
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/test/sim/world"
@@ -52,7 +51,7 @@ func simulateOutcomes(t *testing.T, seed uint64, servers int, happened *tally, s
 // writer returns a task that writes a new row on each server, twice in one batch, with short and long deadlines.
 // Batches for relayWidth servers or more go through a relay.
 func (st *outcomeStage) writer(name string, relayWidth int, r *rand.Rand) func(context.Context) {
-	c, err := st.connect(client.WithRelayWidth(st.within(serviceLimit), relayWidth))
+	c, err := st.connectRelaying(st.within(serviceLimit), relayWidth)
 	st.must(err)
 	values := []string{"first", "second"}
 	return func(ctx context.Context) {

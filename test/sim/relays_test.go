@@ -136,7 +136,7 @@ func onRelayStage(t *testing.T, scenario func(*relayStage)) {
 		others = slices.DeleteFunc(others, func(n *node) bool { return n == st.cataloger })
 		st.owner, st.receiver = others[0], others[1]
 		st.must(st.admin.Move(ctx, notes, []byte("a"), st.owner.Name))
-		writer, err := st.connect(client.WithRelayWidth(ctx, 1))
+		writer, err := st.connectRelaying(ctx, 1)
 		st.must(err)
 		st.must(put(ctx, writer, "b", "first"))
 		st.put("c", "first")
@@ -255,7 +255,7 @@ func TestAVeryWideWriteWaitsForSlowRelaysButNotForEver(t *testing.T) {
 				}
 				for _, slowFor := range []time.Duration{2 * time.Second, time.Hour} {
 					time.Sleep(2 * time.Second) // The relay's own readings lapse.
-					writer, err := st.connect(client.WithRelayWidth(ctx, 1))
+					writer, err := st.connectRelaying(ctx, 1)
 					st.must(err)
 					began := time.Now()
 					stop := st.always(world.Tardy, func(s world.Step) bool { return s.What == method && s.Begins && time.Since(began) < slowFor })
@@ -349,9 +349,9 @@ func TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease(t *testing.T) {
 	for name, gateway := range map[string]func(*relayStage, context.Context) context.Context{
 		"its caller has given up unheard": func(st *relayStage, ctx context.Context) context.Context {
 			asked := time.Now()
-			st.must(put(client.WithCaller(ctx, asked, func(context.Context) error { return nil }), st.writer, "a", "new"))
+			st.must(put(client.WithCaller(ctx, client.Caller{Asked: asked, Waits: func(context.Context) error { return nil }}), st.writer, "a", "new"))
 			time.Sleep(20 * time.Millisecond) // More than a reading lags.
-			return client.WithCaller(ctx, asked, func(context.Context) error { return errs.New(errs.Busy, "no answer to a ping") })
+			return client.WithCaller(ctx, client.Caller{Asked: asked, Waits: func(context.Context) error { return errs.New(errs.Busy, "no answer to a ping") }})
 		},
 		"it has lost its lease": func(st *relayStage, ctx context.Context) context.Context {
 			st.put("a", "new")
@@ -404,7 +404,7 @@ func TestARelayedWriteThatItsOwnerCannotRecallIsUnknown(t *testing.T) {
 				return world.Proceed
 			})()
 			time.Sleep(15 * time.Second)
-			other, err := st.connect(client.WithRelayWidth(st.within(serviceLimit), 1))
+			other, err := st.connectRelaying(st.within(serviceLimit), 1)
 			st.must(err)
 			st.must(put(st.within(serviceLimit), other, "b", "later"))
 		},

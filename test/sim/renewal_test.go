@@ -13,7 +13,6 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -96,9 +95,9 @@ func TestASlowDropThroughAGatewayEndsHoweverFarItsCallerIs(t *testing.T) {
 		t.Run(fmt.Sprint(ping), func(t *testing.T) {
 			onStage(t, calm(), func(st *stage) {
 				defer st.slowDrop(4 * time.Second)()
-				ctx, cancel := client.Promptly(st.within(serviceLimit), func(ctx context.Context) error { return backoff.Sleep(ctx, ping) })
+				ctx, gateway, cancel := promptly(st.within(serviceLimit), st.admin, func(ctx context.Context) error { return backoff.Sleep(ctx, ping) })
 				defer cancel()
-				st.must(st.admin.DropRows(ctx, notes, tern.Keys([]byte("a"))))
+				st.must(gateway.DropRows(ctx, notes, tern.Keys([]byte("a"))))
 				st.expect("a", "")
 			})
 		})
@@ -111,7 +110,7 @@ func TestASlowDropThroughAGatewayEndsASecondAfterItsCallerFallsSilent(t *testing
 		defer gateway.Close()
 		defer st.slowDrop(4 * time.Second)()
 		var silent atomic.Bool
-		ctx, cancel := client.Promptly(st.within(10*time.Second), func(ctx context.Context) error {
+		ctx, gateway, cancel := promptly(st.within(10*time.Second), gateway, func(ctx context.Context) error {
 			if silent.Load() {
 				return errs.New(errs.Unreachable, "no answer to a ping: %v", backoff.Sleep(ctx, time.Second))
 			}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/storefmt"
 	"github.com/terntables/tern/internal/tabletserver/relay"
@@ -36,7 +35,7 @@ func TestAnOwnerThatIsShortOfMemoryHoldsUpNoOtherOwnersShares(t *testing.T) {
 	s.BufferBytes, s.latency = 256<<10, 200*time.Microsecond
 	onStage(t, s, func(st *stage) {
 		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("z"), st.receiver.Name))
-		writer, err := st.connect(client.WithRelayWidth(st.within(serviceLimit), 1))
+		writer, err := st.connectRelaying(st.within(serviceLimit), 1)
 		st.must(err)
 		defer st.always(world.Late, step(st.owner.Host, "store.put", nil))()
 		for i := 0; put(st.within(time.Second), st.admin, fmt.Sprint("a", i), noise(100<<10)) == nil; i++ {

@@ -112,7 +112,7 @@ func named(family string) func(tern.Family) bool {
 
 func (a *alteration) run(ctx context.Context, c *tern.Client, out *output) error {
 	var lost []string
-	guarded := client.WithGuard(ctx, func(table *schema.Table) error {
+	guarded := client.Derive(c, client.Options{Guard: func(table *schema.Table) error {
 		lost = expiries(table, a.rules)
 		if err := a.judgeRules(ctx, c, table, lost); err != nil {
 			return err
@@ -126,8 +126,8 @@ func (a *alteration) run(ctx context.Context, c *tern.Client, out *output) error
 			_, _ = fmt.Fprintln(os.Stderr, strings.Join(lost, "\n"))
 		}
 		return out.flush()
-	})
-	if err := c.AlterTable(guarded, a.table, a.changes...); err != nil && !errors.Is(err, errDryRun) {
+	}})
+	if err := guarded.AlterTable(ctx, a.table, a.changes...); err != nil && !errors.Is(err, errDryRun) {
 		return err
 	}
 	result := struct {

@@ -22,17 +22,17 @@ func addForce(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("force", false, "delete data even if the table is protected")
 }
 
-// unlessProtected returns a context under which no row or cell of a protected table is deleted, unless that is forced.
-func unlessProtected(ctx context.Context, force bool) context.Context {
+// unlessProtected returns a client that deletes no row or cell of a protected table, unless that is forced.
+func unlessProtected(c *tern.Client, force bool) *tern.Client {
 	if force {
-		return ctx
+		return c
 	}
-	return client.WithGuard(ctx, func(table *schema.Table) error {
+	return client.Derive(c, client.Options{Guard: func(table *schema.Table) error {
 		if table.Protected {
 			return errProtected(table.Name)
 		}
 		return nil
-	})
+	}})
 }
 
 func errProtected(table string) error {

@@ -187,7 +187,7 @@ func (a *app) dropRowsCommand() *cobra.Command {
 			err = errors.New("the range has no rows, since it stops before --end: to delete one row, use 'tern delete'")
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			return out.done(c.DropRows(unlessProtected(ctx, *force), args[0], tern.Range(rows.Start, rows.End)), "Dropped the rows.")
+			return out.done(unlessProtected(c, *force).DropRows(ctx, args[0], tern.Range(rows.Start, rows.End)), "Dropped the rows.")
 		}, err
 	})
 }

@@ -126,7 +126,7 @@ func (a *app) deleteCommand() *cobra.Command {
 		return func(ctx context.Context, c *tern.Client, out *output) error {
 			if !*force {
 				// A server that has yet to be upgraded wants the right to read for this. By then the table was found unprotected.
-				_, err := c.Table(args[0]).CheckAndMutate(unlessProtected(ctx, false), key, tern.Filter{}, deletes, deletes)
+				_, err := unlessProtected(c, false).Table(args[0]).CheckAndMutate(ctx, key, tern.Filter{}, deletes, deletes)
 				if !errors.Is(err, tern.ErrDenied) {
 					return out.done(err, "Deleted.")
 				}

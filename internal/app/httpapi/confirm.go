@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -58,8 +57,11 @@ type question struct {
 	answered chan struct{}
 }
 
+// waitCheck asks whether a caller still waits. urgent is as in client.Caller.WaitsUrgently.
+type waitCheck func(ctx context.Context, urgent bool) error
+
 // converse starts the work. The conversation ends the call.
-func (a *api) converse(c *call, work func(callerWaits func(context.Context) error) (any, error)) *conversation {
+func (a *api) converse(c *call, work func(callerWaits waitCheck) (any, error)) *conversation {
 	talk := &conversation{api: a, call: c, due: time.NewTimer(math.MaxInt64), done: make(chan struct{})}
 	go func() {
 		defer close(talk.done)
@@ -69,11 +71,11 @@ func (a *api) converse(c *call, work func(callerWaits func(context.Context) erro
 }
 
 // callerWaits returns nil once the caller has followed a redirect that has yet to be sent.
-func (c *conversation) callerWaits(ctx context.Context) error {
+func (c *conversation) callerWaits(ctx context.Context, urgent bool) error {
 	c.mu.Lock()
 	if c.next == nil && c.asked < len(pauses) {
 		c.next = &question{c, make(chan struct{})}
-		if c.asked++; !client.Urgent(ctx) {
+		if c.asked++; !urgent {
 			c.sendWithin(pauses[c.paced])
 			c.paced++
 		}
@@ -82,7 +84,7 @@ func (c *conversation) callerWaits(ctx context.Context) error {
 		c.asked++
 	}
 	q := c.next
-	if q != nil && client.Urgent(ctx) {
+	if q != nil && urgent {
 		c.sendWithin(gathering)
 	}
 	c.mu.Unlock()

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -19,9 +18,9 @@ import (
 func askForEver(t *testing.T) (*api, *httptest.ResponseRecorder) {
 	a, c, answer := &api{writes: newPlaces("writes", 1, budget.MaxWait)}, newCall(t.Context()), httptest.NewRecorder()
 	testkit.Check(t, a.writes.take(c, access.Caller{}))
-	talk := a.converse(c, func(callerWaits func(context.Context) error) (_ any, err error) {
+	talk := a.converse(c, func(callerWaits waitCheck) (_ any, err error) {
 		for err == nil {
-			err = callerWaits(c.ctx)
+			err = callerWaits(c.ctx, false)
 		}
 		return nil, err
 	})

@@ -40,7 +40,8 @@ func readLatest(ctx context.Context, r *read) error {
 	if err != nil {
 		return err
 	}
-	return l.sendInParts(client.WithTable(ctx, table.ID), prefixes)
+	l.table = l.table.With(client.Options{TableID: table.ID})
+	return l.sendInParts(ctx, prefixes)
 }
 
 // sendAtOnce sends nothing if it fails with errTooMuchToHold.

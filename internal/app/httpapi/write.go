@@ -32,7 +32,7 @@ func (a *api) beginWrite(w http.ResponseWriter, r *http.Request) error {
 		c.end()
 		return err
 	}
-	talk := a.converse(c, func(callerWaits func(context.Context) error) (any, error) {
+	talk := a.converse(c, func(callerWaits waitCheck) (any, error) {
 		return map[string]int{"rows": len(rows.entries), "cells": rows.cells.Len()}, rows.write(c.ctx, deputy, table, callerWaits)
 	})
 	return talk.respond(w, r)
@@ -61,17 +61,21 @@ func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request) (*batch, 
 }
 
 // write sends the rows, as the Bigtable gateway would.
-func (b *batch) write(ctx context.Context, deputy *client.Client, table string, callerWaits func(context.Context) error) error {
+func (b *batch) write(ctx context.Context, deputy *client.Client, table string, callerWaits waitCheck) error {
 	ctx, cancel := context.WithTimeout(ctx, maxWriteWait)
 	defer cancel()
 	if err := deputy.CheckDefinition(ctx, table, b.checkAges); err != nil {
 		return err
 	}
 	asked := time.Now()
-	if err := callerWaits(ctx); err != nil {
+	if err := callerWaits(ctx, false); err != nil {
 		return err
 	}
-	ctx = client.WithLoneCaller(client.WaitOutPushback(ctx), asked, callerWaits)
+	ctx = client.WithCaller(ctx, client.Caller{
+		Asked: asked, Lone: true, Patient: true,
+		Waits:         func(ctx context.Context) error { return callerWaits(ctx, false) },
+		WaitsUrgently: func(ctx context.Context) error { return callerWaits(ctx, true) },
+	})
 	return b.outcome(deputy.Table(table).WriteWith(ctx, &b.cells, b.entries, client.WriteOptions{Forwarded: true, Patient: true}))
 }
 

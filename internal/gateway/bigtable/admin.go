@@ -53,7 +53,7 @@ func (s *adminServer) describe(ctx context.Context, name string) (translate.Tabl
 	if err != nil {
 		return path, nil, err
 	}
-	t, err := s.client.Describe(client.WithInstance(ctx, path.Instance), path.ID)
+	t, err := inInstance(s.client, path.Instance).Describe(ctx, path.ID)
 	return path, t, err
 }
 
@@ -72,7 +72,7 @@ func (s *adminServer) ListTables(ctx context.Context, req *adminpb.ListTablesReq
 	if err := translate.CheckListTables(req); err != nil {
 		return nil, err
 	}
-	tables, err := s.client.ListTables(client.WithInstance(ctx, schema.Instance(req.Parent)))
+	tables, err := inInstance(s.client, schema.Instance(req.Parent)).ListTables(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -88,9 +88,15 @@ func mayReadOnePage(ctx context.Context) bool {
 	return isGooglesGoClient(ctx) || strings.Contains(h.UserAgent, "grpc-python") && h.Library != ""
 }
 
-// changing returns the context for a change to a table or a backup of an instance.
-func changing(ctx context.Context, instance schema.Instance) (context.Context, context.CancelFunc) {
-	return client.Promptly(client.WithInstance(ctx, instance), admission.CallerWaits)
+// inInstance returns the client for a call that names an instance.
+func inInstance(c *client.Client, instance schema.Instance) *client.Client {
+	return c.With(client.Options{Instance: instance})
+}
+
+// changing returns the context and the client for a change to a table or a backup of an instance.
+func (s *adminServer) changing(ctx context.Context, instance schema.Instance) (context.Context, *client.Client, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	return ctx, s.client.With(client.Options{Instance: instance, Prompt: &client.Prompt{GiveUp: cancel, CallerWaits: admission.CallerWaits}}), cancel
 }
 
 // alter makes a change to the table with the given full name.
@@ -100,9 +106,9 @@ func (s *adminServer) alter(ctx context.Context, name string, change wire.AlterT
 		return nil, err
 	}
 	change.Name = path.ID
-	ctx, cancel := changing(ctx, path.Instance)
+	ctx, c, cancel := s.changing(ctx, path.Instance)
 	defer cancel()
-	t, err := s.client.AlterTable(ctx, &change)
+	t, err := c.AlterTable(ctx, &change)
 	if err != nil {
 		return nil, err
 	}
@@ -146,9 +152,9 @@ func (s *adminServer) DeleteTable(ctx context.Context, req *adminpb.DeleteTableR
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := changing(ctx, path.Instance)
+	ctx, c, cancel := s.changing(ctx, path.Instance)
 	defer cancel()
-	return &emptypb.Empty{}, s.client.DropTable(ctx, path.ID)
+	return &emptypb.Empty{}, c.DropTable(ctx, path.ID)
 }
 
 func (s *adminServer) DropRowRange(ctx context.Context, req *adminpb.DropRowRangeRequest) (*emptypb.Empty, error) {
@@ -160,13 +166,13 @@ func (s *adminServer) DropRowRange(ctx context.Context, req *adminpb.DropRowRang
 	if err != nil || rows == nil {
 		return &emptypb.Empty{}, err
 	}
-	ctx, cancel := changing(ctx, path.Instance)
+	ctx, c, cancel := s.changing(ctx, path.Instance)
 	defer cancel()
 	if deadline, ok := ctx.Deadline(); ok { // The caller's own deadline is earlier, by the time that its request took.
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-admission.ReplyTime(deadline)))
 		defer cancel()
 	}
-	return &emptypb.Empty{}, s.client.DropRows(ctx, path.ID, *rows)
+	return &emptypb.Empty{}, c.DropRows(ctx, path.ID, *rows)
 }
 
 // tokenOf only has to tell tables apart. Every read sees every write that was

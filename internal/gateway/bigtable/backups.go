@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable/translate"
 )
 
@@ -64,7 +63,7 @@ func (s *adminServer) GetBackup(ctx context.Context, req *adminpb.GetBackupReque
 	if err != nil {
 		return nil, err
 	}
-	b, err := s.client.Backup(client.WithInstance(ctx, cluster.Instance), id)
+	b, err := inInstance(s.client, cluster.Instance).Backup(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +76,7 @@ func (s *adminServer) ListBackups(ctx context.Context, req *adminpb.ListBackupsR
 	if err := cmp.Or(clusterErr, err); err != nil {
 		return nil, err
 	}
-	all, err := s.client.ListBackups(client.WithInstance(ctx, cluster.Instance))
+	all, err := inInstance(s.client, cluster.Instance).ListBackups(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -93,9 +92,9 @@ func (s *adminServer) UpdateBackup(ctx context.Context, req *adminpb.UpdateBacku
 	if err := cmp.Or(err, translate.CheckMask(req.Backup, req.UpdateMask.GetPaths(), "expire_time")); err != nil {
 		return nil, err
 	}
-	ctx, cancel := changing(ctx, cluster.Instance)
+	ctx, c, cancel := s.changing(ctx, cluster.Instance)
 	defer cancel()
-	b, err := s.client.Backup(ctx, id)
+	b, err := c.Backup(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +104,7 @@ func (s *adminServer) UpdateBackup(ctx context.Context, req *adminpb.UpdateBacku
 	}
 	expires, err := translate.ToNewExpiry(b, req.Backup.ExpireTime, now)
 	if err == nil {
-		b, err = s.client.ExpireBackup(ctx, id, expires)
+		b, err = c.ExpireBackup(ctx, id, expires)
 	}
 	if err != nil {
 		return nil, err
@@ -118,9 +117,9 @@ func (s *adminServer) DeleteBackup(ctx context.Context, req *adminpb.DeleteBacku
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := changing(ctx, cluster.Instance)
+	ctx, c, cancel := s.changing(ctx, cluster.Instance)
 	defer cancel()
-	return &emptypb.Empty{}, s.client.DeleteBackup(ctx, id)
+	return &emptypb.Empty{}, c.DeleteBackup(ctx, id)
 }
 
 func (s *adminServer) RestoreTable(ctx context.Context, req *adminpb.RestoreTableRequest) (*longrunningpb.Operation, error) {

@@ -69,7 +69,7 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
 		w.ReportProgress(q.Ranges, q.Reverse)
 	}
-	seen, err := s.client.Table(table.ID).Read(client.WithInstance(ctx, table.Instance), q, answer{w, ctx})
+	seen, err := inInstance(s.client, table.Instance).Table(table.ID).Read(ctx, q, answer{w, ctx})
 	if err != nil || req.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
 		return err
 	}
@@ -131,7 +131,7 @@ func (s *dataServer) SampleRowKeys(req *bigtablepb.SampleRowKeysRequest, stream 
 	if err != nil {
 		return err
 	}
-	tablets, err := s.client.Table(table.ID).Sizes(client.WithInstance(stream.Context(), table.Instance))
+	tablets, err := inInstance(s.client, table.Instance).Table(table.ID).Sizes(stream.Context())
 	if err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (s *dataServer) checkTable(ctx context.Context, table translate.TablePath, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, admission.Timeout(ctx))
 	defer cancel()
-	if _, err := s.client.Describe(client.WithInstance(ctx, table.Instance), table.ID); errs.Is(err, errs.NotFound) {
+	if _, err := inInstance(s.client, table.Instance).Describe(ctx, table.ID); errs.Is(err, errs.NotFound) {
 		return err
 	}
 	return nil
@@ -220,7 +220,7 @@ func (s *dataServer) CheckAndMutateRow(
 		return nil, err
 	}
 	defer cancel()
-	matched, err := s.client.Table(table.ID).CheckAndMutate(client.WithInstance(ctx, table.Instance), req.RowKey, predicate, then, otherwise)
+	matched, err := inInstance(s.client, table.Instance).Table(table.ID).CheckAndMutate(ctx, req.RowKey, predicate, then, otherwise)
 	return &bigtablepb.CheckAndMutateRowResponse{PredicateMatched: matched}, err
 }
 
@@ -240,6 +240,6 @@ func (s *dataServer) ReadModifyWriteRow(
 		return nil, err
 	}
 	defer cancel()
-	cells, err := s.client.Table(table.ID).Modify(client.WithInstance(ctx, table.Instance), req.RowKey, steps)
+	cells, err := inInstance(s.client, table.Instance).Table(table.ID).Modify(ctx, req.RowKey, steps)
 	return &bigtablepb.ReadModifyWriteRowResponse{Row: translate.FromCells(req.RowKey, cells)}, err
 }

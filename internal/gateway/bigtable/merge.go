@@ -92,7 +92,7 @@ func (w *mergedWrite) Write(ctx context.Context) []error {
 		}
 	}
 	cells, entries := w.batch.Cells()
-	failures := w.table.WriteWith(client.WithInstance(ctx, w.path.Instance), cells, entries, client.WriteOptions{Forwarded: true, Separate: true})
+	failures := w.table.With(client.Options{Instance: w.path.Instance}).WriteWith(ctx, cells, entries, client.WriteOptions{Forwarded: true, Separate: true})
 	if failures != nil && admission.MadeWay(ctx) {
 		w.slow.add(map[owner]bool{{w.path.ID, w.server}: true})
 	}

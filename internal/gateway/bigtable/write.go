@@ -23,7 +23,7 @@ func (s *dataServer) write(ctx context.Context, path translate.TablePath, b *row
 		return nil
 	}
 	cells, entries := b.Cells()
-	table := s.client.Table(path.ID)
+	table := inInstance(s.client, path.Instance).Table(path.ID)
 	// Those of the entries that have failed, or of all if failures is nil.
 	owners := func(failures []error) map[owner]bool {
 		found := map[owner]bool{}
@@ -48,7 +48,7 @@ func (s *dataServer) write(ctx context.Context, path translate.TablePath, b *row
 		return slices.Repeat([]error{err}, b.Len())
 	}
 	defer cancel()
-	failures := table.WriteWith(client.WithInstance(ctx, path.Instance), cells, entries, client.WriteOptions{Forwarded: true, Patient: true})
+	failures := table.WriteWith(ctx, cells, entries, client.WriteOptions{Forwarded: true, Patient: true})
 	if failures != nil && admission.MadeWay(ctx) {
 		s.slow.add(owners(failures))
 	}

@@ -63,12 +63,12 @@ func (fs *fences) run(ctx context.Context, from Subscription, r round, write fun
 		}
 		return ctx.Err()
 	}}
-	err := write(client.WithSender(ctx, fs.sender, fs.confirmed, func(ctx context.Context) error {
+	err := write(client.WithCaller(ctx, client.Caller{Sender: fs.sender, Asked: fs.confirmed, Waits: func(ctx context.Context) error {
 		if err := questions.do(ctx); err != nil {
 			return errs.New(errs.Busy, "not sent, because the bridge may have been replaced: %w", err)
 		}
 		return nil
-	}))
+	}}))
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

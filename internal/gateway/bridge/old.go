@@ -11,7 +11,6 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/parallel"
-	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
@@ -92,7 +91,7 @@ func (b *Bridge) judge(ctx context.Context, m *oldMessage) error {
 		if len(m.cells.Columns) == 0 {
 			return nil
 		}
-		whole, err := b.compare(client.WithTable(ctx, b.tableID), &m.cells)
+		whole, err := b.compare(ctx, &m.cells)
 		if err == nil && whole || err != nil && !errors.Is(err, tern.ErrInvalid) && !errors.Is(err, tern.ErrDenied) {
 			return err
 		}

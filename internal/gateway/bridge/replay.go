@@ -13,7 +13,6 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/parallel"
-	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
@@ -163,7 +162,7 @@ func (b *Bridge) clearIfStored(ctx context.Context, s slot) error {
 		return nil
 	}
 	return b.persist(ctx, func() error {
-		whole, err := b.compare(client.WithTable(ctx, b.tableID), s.row())
+		whole, err := b.compare(ctx, s.row())
 		if errors.Is(err, errTaken) {
 			return nil
 		} else if whole && err == nil {
@@ -193,8 +192,7 @@ func merge(letters []slot) (mapping.Row, error) {
 }
 
 func (b *Bridge) replayRow(ctx context.Context, row *mapping.Row, overwrite bool) error {
-	ctx = client.WithTable(ctx, b.tableID)
-	table, puts := b.Client.Table(b.Table), b.appendPuts(nil, row)
+	table, puts := b.rows(), b.appendPuts(nil, row)
 	if overwrite {
 		return table.Apply(ctx, row.Key, puts...)
 	}
@@ -206,7 +204,7 @@ func (b *Bridge) replayRow(ctx context.Context, row *mapping.Row, overwrite bool
 
 // compare reports whether the table has all of a row's cells. It fails with errTaken if it has another value for one.
 func (b *Bridge) compare(ctx context.Context, row *mapping.Row) (whole bool, _ error) {
-	stored, err := b.Client.Table(b.Table).Get(ctx, row.Key, tern.Where(tern.Chain(tern.InFamily(b.family), tern.Between(row.Timestamp, row.Timestamp+1))))
+	stored, err := b.rows().Get(ctx, row.Key, tern.Where(tern.Chain(tern.InFamily(b.family), tern.Between(row.Timestamp, row.Timestamp+1))))
 	values := map[string][]byte{}
 	for _, c := range stored.Cells {
 		values[string(c.Qualifier)] = c.Value

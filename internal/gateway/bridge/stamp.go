@@ -42,7 +42,7 @@ func (s *Session) stateOf(ctx context.Context, d Delivery) (stampState, error) {
 	var err error
 	if state = unseen; !d.Current { // A current one has a row only if the same number was drawn before.
 		err = s.bridge.persist(ctx, func() (err error) {
-			state, err = s.readStamp(s.inTable(ctx), d.Stamp)
+			state, err = s.readStamp(ctx, d.Stamp)
 			return err
 		})
 	}
@@ -55,7 +55,7 @@ func (s *Session) stateOf(ctx context.Context, d Delivery) (stampState, error) {
 }
 
 func (s *Session) readStamp(ctx context.Context, stamp Stamp) (stampState, error) {
-	table := s.bridge.Client.Table(s.table)
+	table := s.pinned().Table(s.table)
 	row, err := table.Get(ctx, s.keyOf(stamp), tern.Where(tern.Newest(1)))
 	first, seen := row.Value(wire.SessionFamily, firstColumn)
 	_, spent := row.Value(wire.SessionFamily, spentColumn)

@@ -41,9 +41,9 @@ func AwaitCaller(ctx context.Context) error {
 	return nil
 }
 
-// Lengthen doubles the Limit of ctx, if it has one, after an attempt that took so long that its renewals may have come too late.
-func Lengthen(ctx context.Context, took time.Duration) {
-	if l, found := ctx.Value(limitKey{}).(*Limit); found && took >= l.Length/2 {
+// Lengthen doubles the limit, which may be nil, after an attempt that took so long that its renewals may have come too late.
+func (l *Limit) Lengthen(took time.Duration) {
+	if l != nil && took >= l.Length/2 {
 		l.Length *= 2
 	}
 }

@@ -14,7 +14,7 @@ import (
 func longAttempt(t *testing.T, s *Sender, g *Guard, delay func() time.Duration) (_ *Attempt, end func()) {
 	h, err := s.Read(func() (*ClockSample, error) { return new(g.Read()), nil })
 	testkit.Check(t, err)
-	a, err := s.Begin(h, 16*slowBytes, t.Context())
+	a, err := s.Begin(h, 16*slowBytes, newCaller(t.Context()))
 	testkit.Check(t, err)
 	return a, a.KeepConfirming(t.Context(), func(_ context.Context, validity *Validity) (*ClockSample, error) {
 		time.Sleep(delay())

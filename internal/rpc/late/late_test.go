@@ -15,11 +15,19 @@ import (
 
 func newGuard() *Guard { return NewGuard(new(rpc.Server), func(ids.Incarnation) bool { return true }) }
 
+func newCaller(ctx context.Context) Caller { return Caller{ctx, new(Change)} }
+
+// attempt returns the first of a new change.
 func attempt(ctx context.Context, t *testing.T, s *Sender, g *Guard) *Attempt {
+	t.Helper()
+	return attemptFor(t, newCaller(ctx), s, g)
+}
+
+func attemptFor(t *testing.T, c Caller, s *Sender, g *Guard) *Attempt {
 	t.Helper()
 	h, err := s.Read(func() (*ClockSample, error) { return new(g.Read()), nil })
 	testkit.Check(t, err)
-	a, err := s.Begin(h, 0, ctx)
+	a, err := s.Begin(h, 0, c)
 	testkit.Check(t, err)
 	return a
 }

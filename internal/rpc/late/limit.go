@@ -28,21 +28,14 @@ type Limit struct {
 // Renewer sends one renewal. If that is lost, the next makes up for it.
 type Renewer func(context.Context, *Validity) error
 
-type limitKey struct{}
-
-// WithLimit returns a context for one call, whose attempts update l.
-func WithLimit(ctx context.Context, l *Limit) context.Context {
-	return context.WithValue(ctx, limitKey{}, l)
-}
-
-// limit gives the attempt a Stop, if its caller has a Limit.
-func (a *Attempt) limit(ctx context.Context) {
+// setStop gives the attempt a Stop, if its change has a Limit.
+func (a *Attempt) setStop(c Caller) {
 	extra := a.extra
 	if a.Lapses != 0 { // Its receiver waits for a renewal.
 		extra = min(extra, a.lapses.Sub(a.began)-window)
 	}
-	if l, found := ctx.Value(limitKey{}).(*Limit); found && a.BootID != 0 {
-		l.Ends = byDeadline(ctx, a.began.Add(l.Length+extra))
+	if l := c.Change.Limit; l != nil && a.BootID != 0 {
+		a.limit, l.Ends = l, byDeadline(c.Context, a.began.Add(l.Length+extra))
 		a.Stop = max(a.heard.elapsedBy(l.Ends), 1)
 	}
 }
@@ -59,7 +52,7 @@ func (a *Attempt) KeepRenewing(ctx context.Context, renew Renewer) (end func()) 
 	if a.Stop == 0 {
 		return func() {}
 	}
-	l := ctx.Value(limitKey{}).(*Limit)
+	l := a.limit
 	return keepRenewing(ctx, func(ctx context.Context) {
 		now := time.Now() // Before the permit, so that a pause after that counts.
 		gateway, err := Permitted(ctx)

@@ -20,7 +20,7 @@ const (
 	window    = time.Second
 	slowBytes = 16 << 20
 	// After an attempt has run out, those to its node get up to three times as long, for at least slowSpell.
-	// An answer within prompt shows that the node had only stalled, and takes that back to firstExtra. See WithNeed.
+	// An answer within prompt shows that the node had only stalled, and takes that back to firstExtra. See Change.
 	slowSpell = 10 * time.Second
 	prompt    = window / 2
 	// A request of up to smallBytes is taken to travel as fast as a clock sample.
@@ -97,29 +97,24 @@ func (s *Sender) passed(bootID uint64, elapsed time.Duration) {
 	maps.DeleteFunc(s.abandoned, func(n Name, its uint64) bool { return its == bootID && n.Until <= elapsed })
 }
 
-// need is a context that remembers the most extra time that attempts of its change have earned.
-type need struct {
-	context.Context
-	extra atomic.Int64
+// Change is what all the attempts at one change share. They keep the extra time that they earn, so a change that is
+// slow by itself gets through though its node answers others promptly. The zero value is ready.
+type Change struct {
+	Limit *Limit // May be nil. Its attempts update it.
+
+	extra atomic.Int64 // The most that one has earned.
 }
 
-type needKey struct{}
-
-// WithNeed returns the context for all the attempts at one change. They keep the extra time that they earn, so a
-// change that is slow by itself gets through though its node answers others promptly.
-func WithNeed(ctx context.Context) context.Context { return &need{Context: ctx} }
-
-func (n *need) Value(key any) any {
-	if key == (needKey{}) {
-		return n
+func (c *Change) raise(extra time.Duration) {
+	for had := c.extra.Load(); had < int64(extra) && !c.extra.CompareAndSwap(had, int64(extra)); {
+		had = c.extra.Load()
 	}
-	return n.Context.Value(key)
 }
 
-func (n *need) raise(extra time.Duration) {
-	for had := n.extra.Load(); had < int64(extra) && !n.extra.CompareAndSwap(had, int64(extra)); {
-		had = n.extra.Load()
-	}
+// Caller is one of those for whom an attempt is made.
+type Caller struct {
+	Context context.Context
+	Change  *Change
 }
 
 // Attempt is one sending of a request.
@@ -130,8 +125,9 @@ type Attempt struct {
 	heard       *Heard
 	began, ends time.Time // By ends, the receiver's clock has passed Until.
 	extra       time.Duration
-	needs       []*need // Of its callers.
-	settles     []Name  // All that had been abandoned when it began.
+	changes     []*Change // Of its callers.
+	limit       *Limit    // Nil unless it has a Stop.
+	settles     []Name    // All that had been abandoned when it began.
 
 	// The sender's lock guards these.
 	lapses  time.Time // Zero if it needs no confirming. By then, the receiver's clock has passed every Lapses that was sent.
@@ -140,19 +136,17 @@ type Attempt struct {
 	stopped atomic.Pointer[chan struct{}] // Nil until Outlast cancels it. Closed when it can no longer land.
 }
 
-// Begin makes the terms of an attempt of some bytes, on behalf of the callers whose contexts are given.
+// Begin makes the terms of an attempt of some bytes, on behalf of some callers.
 // They must all still be waiting, and h must have been read before that was seen. Its errors are refusals.
-func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attempt, error) {
+func (s *Sender) Begin(h *Heard, bytes int, callers ...Caller) (*Attempt, error) {
 	a := &Attempt{sender: s, heard: h, began: time.Now()} // Before the permits, so that a pause after them counts.
-	a.needs = make([]*need, 0, len(callers))
+	a.changes = make([]*Change, 0, len(callers))
 	var deadline time.Time // The first of them, if any has one.
-	for _, ctx := range callers {
-		if d, ok := ctx.Deadline(); ok && (deadline.IsZero() || d.Before(deadline)) {
+	for _, c := range callers {
+		if d, ok := c.Context.Deadline(); ok && (deadline.IsZero() || d.Before(deadline)) {
 			deadline = d
 		}
-		if n, ok := ctx.Value(needKey{}).(*need); ok {
-			a.needs, a.extra = append(a.needs, n), max(a.extra, time.Duration(n.extra.Load()))
-		}
+		a.changes, a.extra = append(a.changes, c.Change), max(a.extra, time.Duration(c.Change.extra.Load()))
 	}
 	a.Sender = s.ID()
 	s.mu.Lock()
@@ -186,8 +180,8 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 		}
 	}
 	s.mu.Unlock()
-	for _, ctx := range callers {
-		gateway, err := Permitted(ctx)
+	for _, c := range callers {
+		gateway, err := Permitted(c.Context)
 		if err != nil {
 			return nil, err
 		}
@@ -198,7 +192,7 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...context.Context) (*Attemp
 	a.BootID, a.AssignmentEpoch, a.Name = h.BootID, h.AssignmentEpoch, Name{ID: rand.Uint64(), Until: h.elapsedBy(a.ends)}
 	a.Wanted = h.wantedAt(a.began)
 	if len(callers) == 1 {
-		a.limit(callers[0])
+		a.setStop(callers[0])
 	}
 	return a, nil
 }
@@ -250,8 +244,8 @@ func (a *Attempt) End(err error) {
 				s.extra = min(s.extra, firstExtra)
 			}
 			s.took, s.earned = took, s.extra
-			for _, n := range a.needs {
-				n.raise(s.extra)
+			for _, c := range a.changes {
+				c.raise(s.extra)
 			}
 		}
 	}

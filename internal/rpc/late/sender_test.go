@@ -27,26 +27,26 @@ func TestBugOneChangeThatRunsOutMakesAllAttemptsLong(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g, s := newGuard(), new(Sender)
-				begin := func(ctx context.Context) *Attempt {
+				begin := func(caller Caller) *Attempt {
 					h, err := s.Read(func() (*ClockSample, error) { time.Sleep(c.sample); return new(g.Read()), nil })
 					testkit.Check(t, err)
-					a, err := s.Begin(h, c.bytes, ctx)
+					a, err := s.Begin(h, c.bytes, caller)
 					testkit.Check(t, err)
 					return a
 				}
-				lasts := func(ctx context.Context) time.Duration {
-					return time.Until(begin(ctx).ends) - time.Duration(c.bytes)*time.Second/slowBytes
+				lasts := func(caller Caller) time.Duration {
+					return time.Until(begin(caller).ends) - time.Duration(c.bytes)*time.Second/slowBytes
 				}
-				slow := WithNeed(t.Context())
+				slow := newCaller(t.Context())
 				for range 3 {
 					a := begin(slow)
 					time.Sleep(max(time.Until(a.ends), 3*time.Second))
 					a.End(g.Check(&a.Validity, 0))
 				}
 				if c.answered {
-					begin(t.Context()).End(nil)
+					begin(newCaller(t.Context())).End(nil)
 				}
-				testkit.Equal(t, "another change's attempt", lasts(WithNeed(t.Context())), c.want)
+				testkit.Equal(t, "another change's attempt", lasts(newCaller(t.Context())), c.want)
 				testkit.Equal(t, "its own next attempt", lasts(slow), long)
 			})
 		})
@@ -60,8 +60,8 @@ func TestBugASlowChangeLearnsNothingFromThoseBeforeIt(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g, s := newGuard(), new(Sender)
 				lands := func(ctx context.Context) bool {
-					for ctx = WithNeed(ctx); ; {
-						a := attempt(ctx, t, s, g)
+					for caller := newCaller(ctx); ; {
+						a := attemptFor(t, caller, s, g)
 						if time.Sleep(delay); ctx.Err() != nil {
 							return false
 						} else if !a.RanOut() {
@@ -86,12 +86,12 @@ func TestBugASlowChangeLearnsNothingFromThoseBeforeIt(t *testing.T) {
 // They have not run out, and a cancelled call must wait out the next.
 func TestBugRefusalsWithTimeToSpareMakeAttemptsLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, s, change := newGuard(), new(Sender), WithNeed(t.Context())
+		g, s, change := newGuard(), new(Sender), newCaller(t.Context())
 		refuseAfter := func(d time.Duration) (next time.Duration) {
-			a := attempt(change, t, s, g)
+			a := attemptFor(t, change, s, g)
 			time.Sleep(d)
 			a.End(g.Check(&a.Validity, a.AssignmentEpoch+1))
-			return time.Until(attempt(change, t, s, g).ends)
+			return time.Until(attemptFor(t, change, s, g).ends)
 		}
 		for range 3 {
 			if next := refuseAfter(950 * time.Millisecond); next > 2*time.Second {

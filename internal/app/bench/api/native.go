@@ -37,6 +37,11 @@ func NewNative(table *tern.Table, columns []string) *Native {
 	return n
 }
 
+// OnlyLocating returns a store of the same client, whose scans look up where they begin and return no row.
+func (n *Native) OnlyLocating() *Native {
+	return &Native{table: client.Derive(n.table, client.Options{OnlyLocate: true}), columns: n.columns}
+}
+
 // Scan implements load.Store.
 func (n *Native) Scan(ctx context.Context, start, end []byte, check *fleet.Check) (files int, err error) {
 	var stats tern.ReadStats
@@ -101,7 +106,7 @@ func (b *nativeBatch) Add(row *fleet.Row) {
 func (b *nativeBatch) Send(ctx context.Context) error {
 	defer b.batch.Reset()
 	if acknowledge := load.Acknowledger(ctx); acknowledge != nil {
-		ctx = client.WithAcknowledged(ctx, acknowledge)
+		ctx = client.WithTrace(ctx, client.Trace{Acknowledged: acknowledge})
 	}
 	for {
 		rows, sent := b.batch.Len(), time.Now()

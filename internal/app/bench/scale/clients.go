@@ -13,7 +13,6 @@ import (
 	"github.com/terntables/tern/internal/app/bench/load"
 	"github.com/terntables/tern/internal/app/bench/scenario"
 	"github.com/terntables/tern/internal/base/parallel"
-	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/secure"
@@ -138,9 +137,13 @@ func (r *run) learnTablets(ctx context.Context, learners []load.Store) error {
 	}
 	slices.Sort(tablets)
 	slices.Reverse(tablets)
-	return parallel.Times(client.OnlyLocating(ctx), learnersAtOnce, len(learners), func(ctx context.Context, i int) error {
+	return parallel.Times(ctx, learnersAtOnce, len(learners), func(ctx context.Context, i int) error {
 		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 		defer cancel()
+		learner := learners[i]
+		if native, ok := learner.(*api.Native); ok {
+			learner = native.OnlyLocating()
+		}
 		check := fleet.NewCheck(r.Shape)
 		first := rand.N(len(tablets))                      // Otherwise they would all queue at one server of the catalog.
 		short := []int{r.tablets - 1, max(r.tablets-2, 0)} // A client's first two look-ups are short.
@@ -148,7 +151,7 @@ func (r *run) learnTablets(ctx context.Context, learners []load.Store) error {
 			d := r.Fleet.Device(tablet * r.devices / r.tablets)
 			n := d.ReadingsBefore(r.Until)
 			start, end := check.BeginReadings(d, n, n-1, n)
-			if _, err := learners[i].Scan(ctx, start, end, check); err != nil {
+			if _, err := learner.Scan(ctx, start, end, check); err != nil {
 				return fmt.Errorf("looking up device %d: %w", d.ID, err)
 			}
 		}

@@ -101,7 +101,7 @@ func (w *witness) follow(ctx context.Context, kept *[]slowRequest) (_ context.Co
 		defer w.mu.Unlock()
 		set(report.Millis(time.Since(s.Sent)))
 	}
-	ctx = client.WithRetryListener(ctx, func(err error) { note(func(ms report.Figure) { s.RefusedMs, s.Refusal = ms, err.Error() }) })
+	ctx = client.WithTrace(ctx, client.Trace{Retrying: func(err error) { note(func(ms report.Figure) { s.RefusedMs, s.Refusal = ms, err.Error() }) }})
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ // Every net.Dialer heeds it.
 		ConnectDone: func(_, _ string, _ error) { note(func(ms report.Figure) { s.ConnectedMs = ms }) },
 	})

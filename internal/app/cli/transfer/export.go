@@ -55,7 +55,7 @@ func (ex *Export) To(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	ctx = keepTo(ctx, id)
+	ex.keepTo(id)
 	pieces, err := ex.cutAtTablets(ctx, ex.fresh().Left)
 	if err != nil {
 		return err
@@ -115,7 +115,7 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	ctx = keepTo(ctx, earlier.TableID)
+	ex.keepTo(earlier.TableID)
 	pieces, err := ex.cutAtTablets(ctx, earlier.Left)
 	if err != nil {
 		return err

@@ -166,14 +166,14 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	if err != nil {
 		return err
 	}
-	ctx = keepTo(ctx, earlier.TableID)
+	im.keepTo(earlier.TableID)
 	if err := im.checkDrops(ctx, &earlier); err != nil {
 		return err
 	}
 	reading, stopReading := outlast(ctx, readGrace)
 	defer stopReading(nil)
 	text := newCutter(ctx, reading, in, im.layout())
-	parse, blank, err := im.prepare(keepTo(watching, earlier.TableID), text, earlier.Timestamp)
+	parse, blank, err := im.prepare(watching, text, earlier.Timestamp)
 	if err == nil {
 		err = im.save(earlier)
 	}
@@ -186,7 +186,8 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	var retried atomic.Pointer[error]
 	written := newLedger(im.Pipe)
 	defer written.close()
-	writer := newWriters(im.watchRetries(writing, &retried), im.Client.Table(im.Table), written, func(row []byte, err error) {
+	table := client.Derive(im.Client, client.Options{Job: new(client.Job)}).Table(im.Table)
+	writer := newWriters(im.watchRetries(writing, &retried), table, written, func(row []byte, err error) {
 		stop(fmt.Errorf("writing row %s: %w", keys.Quote(row), err))
 	})
 	read := &backlog{chunks: make(chan *chunk, readAheadBytes/chunkOverheadBytes), room: semaphore.NewWeighted(readAheadBytes)}
@@ -230,7 +231,7 @@ func (im *Import) checkDrops(ctx context.Context, earlier *checkpoint) error {
 // watchRetries returns a context under which OnPushback is called, and the last failure that was retried is kept.
 func (im *Import) watchRetries(ctx context.Context, last *atomic.Pointer[error]) context.Context {
 	sometimes := rate.Sometimes{Interval: pushbackReportEvery}
-	return client.WithRetryListener(client.WithSharedProgress(ctx), func(err error) {
+	return client.WithTrace(ctx, client.Trace{Retrying: func(err error) {
 		if ctx.Err() != nil {
 			return
 		}
@@ -238,7 +239,7 @@ func (im *Import) watchRetries(ctx context.Context, last *atomic.Pointer[error])
 		if im.OnPushback != nil && errs.From(err).RetryAfter > 0 {
 			sometimes.Do(func() { im.OnPushback(err) })
 		}
-	})
+	}})
 }
 
 // outlast returns a context that ends some time after ctx does. It has a deadline if ctx has one,

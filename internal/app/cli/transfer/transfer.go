@@ -129,9 +129,9 @@ func (j *Job) load(ctx context.Context, fresh checkpoint) (_ checkpoint, err err
 	return saved, nil
 }
 
-// keepTo returns a context under which nothing is read from or written to a later table of the same name.
-func keepTo(ctx context.Context, tableID uint64) context.Context {
-	return client.WithTable(ctx, ids.Table(tableID))
+// keepTo has the job read and write nothing in a later table of the same name.
+func (j *Job) keepTo(tableID uint64) {
+	j.Client = client.Derive(j.Client, client.Options{TableID: ids.Table(tableID)})
 }
 
 func (j *Job) save(c checkpoint) error {

@@ -244,7 +244,7 @@ func (m *merge) write() (outcomes []error, ended bool) {
 	}
 	ctx, cancel := s.pulse.permit(ctx, s.Host, first, func() error { return cmp.Or(m.checkWaiting(), m.checkCaughtUp()) })
 	defer cancel()
-	outcomes = m.Write(client.WithCaller(ctx, r.asked, m.askAgain))
+	outcomes = m.Write(client.WithCaller(ctx, client.Caller{Asked: r.asked, Waits: m.askAgain}))
 	for _, b := range m.batches {
 		b.stopYielding()
 	}

@@ -63,7 +63,7 @@ func WriteContext(ctx context.Context, repeatable bool) (_ context.Context, end 
 		return nil, nil, err
 	}
 	ctx, stop := c.yielding(ctx)
-	return client.WithCaller(client.WaitOutPushback(ctx), asked, c.connection.ping), func() { stop(); release() }, nil
+	return client.WithCaller(ctx, client.Caller{Asked: asked, Waits: c.connection.ping, Patient: true}), func() { stop(); release() }, nil
 }
 
 // Crowds reports whether a call holds room for a large request, while others wait for such room.
