@@ -44,6 +44,20 @@ func TestAReadWaitsForAWriteThatIsGivenUpBetweenItsCheckAndItsAppend(t *testing.
 	}
 }
 
+func TestACancellationIsNoticedThoughADropBeginsBeforeItsRecordIsAppended(t *testing.T) {
+	r := newRig(t)
+	terms := r.terms(time.Hour)
+	rec, rows := recordOf(1, "row")
+	_, err := r.Commit(rec, &fakeTablets{preparing: func() {
+		r.cancel(terms)
+		r.BeginDrops([]Drop{{Table: 2, Validity: r.terms(time.Hour)}})
+	}}, Attempt{Validity: terms}, rows)
+	testkit.Check(t, err)
+	if r.doubt(1, keys.Range{}) == nil {
+		t.Error("the read does not wait")
+	}
+}
+
 // fleetRows returns those of one batch, which lie between the rows of all other batches.
 func fleetRows(batch, n int) (rows []string) {
 	for device := range n {
