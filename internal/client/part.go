@@ -25,9 +25,12 @@ type part struct {
 	postponed map[string]bool // The rows of which some entry needs a later timestamp.
 	stamped   stampedColumns  // Of entries.
 
-	queue  *queue // Set while it is in use.
-	call   *call  // Set when it stops waiting. Guarded by queue.mu.
-	offset int    // Where its entries begin among the call's.
+	queue *queue // Set while it is in use.
+	call  *call  // Set when it stops waiting. Guarded by queue.mu.
+	// These are set while it is in queue.waiting, under the queue's lock.
+	listed         bool
+	previous, next *part
+	offset         int // Where its entries begin among the call's.
 
 	// Set when it is returned.
 	err      error   // Of all the entries.

@@ -17,6 +17,8 @@ const (
 	maxCallBytes = 64 << 20
 	// maxSharedBytes bounds a call of several parts.
 	maxSharedBytes = 128 << 10
+	// maxPassedOver bounds the waiting parts that are looked at for a call and cannot go in it, so that a backlog does not make calls dearer.
+	maxPassedOver = 256
 )
 
 // destination is one table at one server.
@@ -42,8 +44,7 @@ type queue struct {
 	mu      sync.Mutex
 	retired bool // It was idle, and has left Client.queues.
 
-	waiting      []*part // In the order of their arrival.
-	waitingBytes int
+	waiting partList // In the order of their arrival.
 	// Of the parts that came since waiting was last empty: the first arrival, the least width,
 	// and whether any had been batched already.
 	since   time.Time
@@ -67,15 +68,14 @@ func (c *Client) enqueue(parts []*part, now time.Time) []*call {
 	}
 	q := c.lockQueue(to)
 	defer q.mu.Unlock()
-	if len(q.waiting) == 0 {
+	if q.waiting.count == 0 {
 		q.since, q.width, q.batched = now, p.width, false
 	}
 	q.width = min(q.width, p.width)
 	q.batched = q.batched || p.write.options.Batched
 	for _, other := range parts {
 		if other.via.relay == p.via.relay {
-			q.waiting = append(q.waiting, other)
-			q.waitingBytes += other.bytes
+			q.waiting.push(other)
 			other.queue = q
 		}
 	}
@@ -100,7 +100,7 @@ func (c *Client) lockQueue(to destination) *queue {
 // takeDue returns the calls that are due. It sees that the queue is looked at again in
 // time for the parts that are left, and retires a queue that is idle.
 func (q *queue) takeDue(now time.Time) (due []*call) {
-	for len(q.waiting) > 0 {
+	for q.waiting.count > 0 {
 		if q.calls >= maxCalls || q.callBytes >= maxCallBytes {
 			return due // Until a call ends.
 		}
@@ -120,9 +120,9 @@ func (q *queue) takeDue(now time.Time) (due []*call) {
 
 func (q *queue) sendDelay() time.Duration {
 	if !q.to.relayed {
-		return Load{Full: q.batched || q.waitingBytes >= fullBytes, Width: q.width, Calls: q.calls, Unanswered: q.callParts + len(q.waiting)}.SendDelay()
+		return Load{Full: q.batched || q.waiting.bytes >= fullBytes, Width: q.width, Calls: q.calls, Unanswered: q.callParts + q.waiting.count}.SendDelay()
 	}
-	load := Load{Full: q.waitingBytes >= maxSharedBytes, Width: 1, Calls: q.calls, Unanswered: q.calls + 1}
+	load := Load{Full: q.waiting.bytes >= maxSharedBytes, Width: 1, Calls: q.calls, Unanswered: q.calls + 1}
 	if q.batched && !load.Full {
 		return streamGather
 	}
@@ -159,31 +159,33 @@ func (q *queue) unlockAndSend() {
 // take makes a call of the first waiting part, and of the small ones that can go with it.
 // A large part goes alone: a server that slows it down then keeps nobody else waiting.
 func (q *queue) take() *call {
-	c := newCall(q, len(q.waiting))
+	c := newCall(q, min(q.waiting.count, maxPassedOver))
 	var stamped stampedColumns
-	several := len(q.waiting) > 1
-	q.waiting = slices.DeleteFunc(q.waiting, func(p *part) bool {
-		if len(c.parts) > 0 && (c.parts[0].bytes >= fullBytes || p.bytes >= fullBytes || c.bytes >= maxSharedBytes || len(c.parts) == wire.MaxShares) {
-			return false
+	several := q.waiting.count > 1
+	for p, passed := q.waiting.first, 0; p != nil && passed < maxPassedOver && !c.isFull(); {
+		next := p.next
+		if len(c.parts) > 0 && p.goesAlone() || several && p.bytes < fullBytes && !stamped.addAll(p.stamped) {
+			passed++
+		} else {
+			q.waiting.remove(p)
+			c.parts = append(c.parts, p)
+			c.bytes += p.bytes
+			p.call = c
 		}
-		if len(c.parts) > 0 && (c.parts[0].write.caller.isAlone() || p.write.caller.isAlone()) {
-			return false
-		}
-		if several && p.bytes < fullBytes && !stamped.addAll(p.stamped) {
-			return false
-		}
-		c.parts = append(c.parts, p)
-		c.bytes += p.bytes
-		p.call = c
-		return true
-	})
+		p = next
+	}
 	// A write that was given up unheard may have been queued behind a later one, and must not undo it.
 	slices.SortStableFunc(c.parts, func(a, b *part) int { return a.write.caller.firstAsked().Compare(b.write.caller.firstAsked()) })
-	q.waitingBytes -= c.bytes
 	q.calls++
 	q.callBytes += c.bytes
 	q.callParts += len(c.parts)
 	return c
+}
+
+func (p *part) goesAlone() bool { return p.bytes >= fullBytes || p.write.caller.isAlone() }
+
+func (c *call) isFull() bool {
+	return len(c.parts) > 0 && (c.parts[0].goesAlone() || c.bytes >= maxSharedBytes || len(c.parts) == wire.MaxShares)
 }
 
 // ended counts the end of a call. If the server did not answer, the waiting parts go back to
@@ -194,8 +196,9 @@ func (q *queue) ended(c *call, silence error) {
 	q.callBytes -= c.bytes
 	q.callParts -= len(c.parts)
 	var unsent []*part
-	if silence != nil {
-		unsent, q.waiting, q.waitingBytes = q.waiting, nil, 0
+	for silence != nil && q.waiting.first != nil {
+		unsent = append(unsent, q.waiting.first)
+		q.waiting.remove(q.waiting.first)
 	}
 	q.unlockAndSend()
 	for _, p := range unsent {
@@ -206,15 +209,44 @@ func (q *queue) ended(c *call, silence error) {
 // withdraw has a part returned soon, because its write's context has ended for that reason.
 func (q *queue) withdraw(p *part, reason error) {
 	q.mu.Lock()
-	c, at := p.call, slices.Index(q.waiting, p)
-	if at >= 0 {
-		q.waiting = slices.Delete(q.waiting, at, at+1)
-		q.waitingBytes -= p.bytes
+	c, waiting := p.call, p.listed
+	if waiting {
+		q.waiting.remove(p)
 	}
 	q.unlockAndSend()
-	if at >= 0 {
+	if waiting {
 		p.finish(nil, errs.New(errs.Unreachable, "not sent to %s: %w", p.server.Addr, reason))
 	} else if c != nil {
 		c.abandon(p, reason)
 	}
+}
+
+// partList is linked through its parts, so that one leaves it at a cost that does not depend on the others.
+type partList struct {
+	first, last  *part
+	count, bytes int
+}
+
+func (l *partList) push(p *part) {
+	if p.previous, p.listed = l.last, true; l.last == nil {
+		l.first = p
+	} else {
+		l.last.next = p
+	}
+	l.last, l.count, l.bytes = p, l.count+1, l.bytes+p.bytes
+}
+
+func (l *partList) remove(p *part) {
+	if p.previous == nil {
+		l.first = p.next
+	} else {
+		p.previous.next = p.next
+	}
+	if p.next == nil {
+		l.last = p.previous
+	} else {
+		p.next.previous = p.previous
+	}
+	p.previous, p.next, p.listed = nil, nil, false
+	l.count, l.bytes = l.count-1, l.bytes-p.bytes
 }

@@ -16,7 +16,11 @@ The new package `tabletgroup/commit` ([1100](../1100-the-commit-step-is-a-packag
 
 A read does at most 2,048 steps of indexing. If more are due, one goroutine does them, and reads wait for it for up to 250 ms.
 
-Of the same kind: while drops waited for their senders, each written cell was compared with every one of their ranges under the commit lock. That is a binary search now.
+Of the same kind: while drops waited for their senders, each written cell was compared with every one of their ranges under the commit lock. That is a binary search now. And a client walked its whole queue for a server, and allocated room for all of it, for each call that it made and each part that it withdrew. The queue is a linked list now, and a call passes over at most 256 parts (`TestMakingACallDoesNotWalkTheBacklog`).
+
+These were read and left. An attempt names all that its sender has abandoned at that server, which the promise needs; they are bounded by the calls in flight, and go at the next answer. A write waits behind each place that others hold on its rows. Every advance of the log wakes all who wait for it.
+
+With the fix, the server carried its first load again 5, 6 and 7 s after the burst, in three runs. Under 500,000 readings and 1,250 scans a second with 1,024 batches under way, it had caught up 8 s after a pause of 3 s, and 4 s after such a pause of two storage nodes (one run each).
 
 ## Test
 
