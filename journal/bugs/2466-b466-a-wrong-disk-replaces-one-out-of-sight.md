@@ -10,12 +10,12 @@ The node sees just what it would after a real replacement.
 
 ## Fix
 
-**Given up.** To refuse it is to refuse every replacement, as leaving the flag off does.
+The flag is deleted, with all that served it: see [1150](../1150-no-folder-confirms-itself.md). It had also skipped the wait that fixed B330 and B460.
 
 ## Test
 
-`store.TestBugAWrongDiskReplacesOneThatIsOutOfSight` is expected to fail.
+`accidents.TestBugWrongFoldersConfirmThemselves`, `sim.TestARolloutToWrongFoldersLosesNothing` and `accidents.TestTheFlagThatConfirmedFoldersIsRefused`.
 
 ## Cost
 
-None.
+Whatever replaces a disk must run `tern check --wait 1h && tern forget-disk NAME`.

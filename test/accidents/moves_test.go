@@ -3,7 +3,6 @@ package accidents
 // In these, storage nodes start on other folders: wrong ones, new ones, and copies of their own.
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -52,13 +51,13 @@ func TestARolloutToWrongFoldersLosesNothing(t *testing.T) {
 	mustNeedNobody(c)
 }
 
-// B213.
-func TestBugReplaceableDisksConfirmWrongFolders(t *testing.T) {
+// B213, B466. The second wrong folder is in the very place of the right one.
+func TestBugWrongFoldersConfirmThemselves(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, setup{storeFlags: []string{"--replaceable-disks"}})
+	c := newCluster(t, setup{})
 	c.fill("t")
 	c.stop("store1")
-	c.launch("store1", "--replaceable-disks", "--dir", t.TempDir())
+	c.launch("store1", "--dir", t.TempDir())
 	mustSay(c, "forget-disk store1", "status")
 	c.must("the refill", c.within(timeout, c.check))
 	c.crash("store2")
@@ -70,27 +69,24 @@ func TestBugReplaceableDisksConfirmWrongFolders(t *testing.T) {
 	c.crash("store1", "store2")
 	c.remount("store2")
 	c.mustServe()
-	if strings.Contains(c.log("master1"), "confirmed a storage node's new folder") {
+	if strings.Contains(c.log("master1"), "confirmed a storage node's") {
 		t.Error("a wrong folder has been confirmed")
 	}
 	mustNeedNobody(c)
 }
 
-func TestReplaceableDisksNeedNobody(t *testing.T) {
+// The script is tern check --wait 1h && tern forget-disk NAME.
+func TestAScriptReplacesEveryDiskUnderLoad(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, setup{storeFlags: []string{"--replaceable-disks"}})
+	c := newCluster(t, setup{})
 	c.fill("t")
 	load := c.startLoad("load")
-	for i, store := range threeStores {
+	for _, store := range threeStores {
 		c.crash(store)
 		c.wipe(store)
 		c.start(store)
-		c.must("confirming "+store, c.within(timeout, func() error {
-			if strings.Count(c.log("master1"), "confirmed a storage node's new folder") <= i {
-				return errors.New("the master has not")
-			}
-			return nil
-		}))
+		c.must("the refill", c.within(timeout, c.check))
+		c.must("confirming "+store, c.tern("forget-disk", store))
 		load.mustProgress()
 	}
 	load.stop()
@@ -182,4 +178,12 @@ func TestTheSameFoldersAtNewAddressesNeedNobody(t *testing.T) {
 	c.useMasters("master1")
 	c.mustSurvive()
 	mustNeedNobody(c)
+}
+
+func TestTheFlagThatConfirmedFoldersIsRefused(t *testing.T) {
+	t.Parallel()
+	err := newCluster(t, setup{}).tern("store", "--replaceable-disks")
+	if err == nil || !strings.Contains(err.Error(), "unknown flag: --replaceable-disks") {
+		t.Errorf("the node says %v", err)
+	}
 }

@@ -138,7 +138,7 @@ func (c *cluster) runStore(ctx context.Context, p clustertest.Parts, on *world.P
 		}
 		return store.Run(ctx, store.Config{
 			Name: p.Name, Domain: domain, Addr: p.Name, Listener: p.Listener, FS: folder, Registry: p.Registry, Pool: p.Pool, Log: p.Log,
-			Clock: p.Clock, Capacity: cmp.Or(c.shrunk.Load(), s.capacity), Replaceable: s.replaceable,
+			Clock: p.Clock, Capacity: cmp.Or(c.shrunk.Load(), s.capacity),
 		})
 	})
 	if err != nil {

@@ -58,26 +58,19 @@ func TestBugACopyThatIsStillArrivingCountsAsWhole(t *testing.T) {
 
 // B199.
 func TestBugARefillSkipsAFileWhoseThirdCopyIsArriving(t *testing.T) {
-	s := calm()
-	s.replaceable = true
-	onStage(t, s, func(st *stage) {
+	onStage(t, calm(), func(st *stage) {
 		defer st.slowFiles(st.stores[2])()
 		file, replaced := st.flushANote(), st.stores[0]
 		restartOnDisk(replaced, disk.NewMemory())
-		for deadline := time.Now().Add(15 * time.Second); st.diary.count("confirmed a storage node's new folder") == 0 && time.Now().Before(deadline); {
-			time.Sleep(st.latency)
-		}
-		if st.onUnconfirmedFolder(replaced) || !slices.Contains(namesOn(replaced), file) {
-			t.Errorf("the new folder is unconfirmed: %t; it should have %s, and has %q", st.onUnconfirmedFolder(replaced), file, namesOn(replaced))
+		if st.confirmOnceChecked(replaced); !slices.Contains(namesOn(replaced), file) {
+			t.Errorf("the check has passed, and the new folder has %q, without %s", namesOn(replaced), file)
 		}
 	})
 }
 
 // B200. The server keeps its lease, but cannot move its log to another segment.
 func TestBugARefillSkipsTheOpenSegmentOfALiveServer(t *testing.T) {
-	s := calm()
-	s.replaceable = true
-	onStage(t, s, func(st *stage) {
+	onStage(t, calm(), func(st *stage) {
 		st.put("a", "logged")
 		open, replaced := st.openSegment(), st.stores[0]
 		allow := st.always(world.Lose, func(s world.Step) bool { return s.Host == st.owner.Host && strings.Contains(s.On, "/heads/") })
@@ -85,9 +78,6 @@ func TestBugARefillSkipsTheOpenSegmentOfALiveServer(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if st.openSegment() != open {
 			t.Fatal("the log has rolled")
-		}
-		if !st.onUnconfirmedFolder(replaced) {
-			t.Error("the folder is confirmed, though one more new disk would leave the end of the log in doubt")
 		}
 		if name := storefmt.Segment(open.File, open.Group).String(); !slices.Contains(namesOn(replaced), name) {
 			t.Errorf("the new folder lacks %s", name)
@@ -98,7 +88,7 @@ func TestBugARefillSkipsTheOpenSegmentOfALiveServer(t *testing.T) {
 		}
 		st.expectRepairsOwed()
 		allow()
-		st.awaitUnconfirmed()
+		st.confirmOnceChecked(replaced)
 		st.expectAfterAPowerCut(ledger{"a": "logged"})
 	})
 }
@@ -106,7 +96,7 @@ func TestBugARefillSkipsTheOpenSegmentOfALiveServer(t *testing.T) {
 // B201. The node's volumes have gone to others, which have yet to get their files.
 func TestBugANodeThatHasLeftItsVolumesCountsAsRefilled(t *testing.T) {
 	s := calm()
-	s.Stores, s.replaceable, s.LostAfter = 4, true, 5*time.Second
+	s.Stores, s.LostAfter = 4, 5*time.Second
 	onStage(t, s, func(st *stage) {
 		file := st.flushANote()
 		st.awaitRepair()
@@ -116,14 +106,15 @@ func TestBugANodeThatHasLeftItsVolumesCountsAsRefilled(t *testing.T) {
 		holders[0].SwapDisk(disk.NewMemory())
 		restart()
 		time.Sleep(20 * time.Second)
-		if !st.onUnconfirmedFolder(holders[0]) {
-			t.Errorf("the new folder is confirmed, and %s has not got its third copy back", file)
+		report, err := st.admin.Check(st.within(serviceLimit))
+		if st.must(err); len(report.Problems) == 0 {
+			t.Errorf("the check passes, and %s has not got its third copy back", file)
 		}
 		if st.reliantOn(holders[1]) == 0 {
 			t.Errorf("nothing relies on a node that has one of the two copies of %s", file)
 		}
 		allow()
-		if st.awaitUnconfirmed(); st.reliantOn(holders[1]) > 0 {
+		if st.confirmOnceChecked(holders[0]); st.reliantOn(holders[1]) > 0 {
 			t.Error("files rely on one node after the refill")
 		}
 	})

@@ -186,22 +186,25 @@ func TestWritesGoOnBesideTwoUnconfirmedFolders(t *testing.T) {
 	})
 }
 
-// Machines with local disks are replaced one at a time, with time for every refill. Nobody runs a command until the end.
+// Machines with local disks are replaced one at a time, with time for every refill. Either a script confirms each, or nobody does until the end.
 func TestDisksThatAreReplacedUnattendedLoseNothing(t *testing.T) {
-	for _, replaceable := range []bool{false, true} {
-		t.Run(fmt.Sprint("replaceable ", replaceable), func(t *testing.T) {
+	for _, scripted := range []bool{false, true} {
+		t.Run(fmt.Sprint("scripted ", scripted), func(t *testing.T) {
 			s := calm()
-			s.replaceable, s.LostAfter = replaceable, time.Minute
+			s.LostAfter = time.Minute
 			onStage(t, s, func(st *stage) {
 				acknowledged := st.flushedAndLogged()
 				for i := range 6 {
 					restartOnDisk(st.stores[i%3], disk.NewMemory())
+					if scripted {
+						st.confirmOnceChecked(st.stores[i%3])
+					}
 					time.Sleep(90 * time.Second) // For the refill, an idle flush, and --lost-after.
-					if want := replaceable || i < 2; st.tryWrite(acknowledged, fmt.Sprint("b", i), 20*time.Second) != want {
+					if want := scripted || i < 2; st.tryWrite(acknowledged, fmt.Sprint("b", i), 20*time.Second) != want {
 						st.t.Errorf("after %d new disks, a write is to be acknowledged: %t", i+1, want)
 					}
 				}
-				if !replaceable {
+				if !scripted {
 					st.awaitUnconfirmed(st.stores...)
 					st.confirmFolders(st.stores...)
 				}
@@ -505,26 +508,19 @@ func TestALogIsNotEndedOnUnconfirmedFoldersAlone(t *testing.T) {
 
 // A seal has to wait, as for a witness that is gone. Meanwhile every disk that has the segment is replaced.
 func TestAnOpenSegmentThatAwaitsItsSealIsRefilled(t *testing.T) {
-	for _, replaceable := range []bool{false, true} {
-		t.Run(fmt.Sprint("replaceable ", replaceable), func(t *testing.T) {
-			s := calm()
-			s.replaceable = replaceable
-			onStage(t, s, func(st *stage) {
-				acknowledged := st.flushedAndLogged()
-				allow := st.always(world.Lose, step(nil, "store.fence", nil))
-				st.owner.kill()()
-				for _, n := range st.stores {
-					restartOnDisk(n, disk.NewMemory())
-					time.Sleep(time.Minute)
-				}
-				if allow(); !replaceable {
-					st.confirmFolders(st.stores...)
-				}
-				st.acceptLossesUntilServed("a") // No disk that it was written to can tell where it ends.
-				st.expectAfterAPowerCut(acknowledged)
-			})
-		})
-	}
+	onStage(t, calm(), func(st *stage) {
+		acknowledged := st.flushedAndLogged()
+		allow := st.always(world.Lose, step(nil, "store.fence", nil))
+		st.owner.kill()()
+		for _, n := range st.stores {
+			restartOnDisk(n, disk.NewMemory())
+			time.Sleep(time.Minute)
+		}
+		allow()
+		st.confirmFolders(st.stores...)
+		st.acceptLossesUntilServed("a") // No disk that it was written to can tell where it ends.
+		st.expectAfterAPowerCut(acknowledged)
+	})
 }
 
 // B44. One node has been down for a while when the others are stopped in order, as for a snapshot of their disks.

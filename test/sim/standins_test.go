@@ -42,11 +42,17 @@ func (st *stage) confirmFolders(nodes ...*node) {
 	}
 }
 
-// The disks are replaceable, so that only the refill is waited for.
+// confirmOnceChecked is what a script that replaces disks runs: tern check --wait 1h && tern forget-disk NAME.
+func (st *stage) confirmOnceChecked(nodes ...*node) {
+	st.t.Helper()
+	st.awaitRepair()
+	for _, n := range nodes {
+		st.must(st.admin.ForgetDisk(st.within(serviceLimit), n.Name))
+	}
+}
+
 func TestTwoStandInsTakeNothingUntilTheyAreRefilled(t *testing.T) {
-	s := calm()
-	s.replaceable = true
-	onStage(t, s, func(st *stage) {
+	onStage(t, calm(), func(st *stage) {
 		st.put("z", "flushed")
 		st.must(st.admin.Flush(st.within(serviceLimit), notes))
 		st.put("a", "logged")
@@ -58,6 +64,8 @@ func TestTwoStandInsTakeNothingUntilTheyAreRefilled(t *testing.T) {
 			st.t.Error("a volume with two stand-ins has taken a file")
 		}
 		allow()
+		time.Sleep(30 * time.Second)
+		st.confirmFolders(st.stores[:2]...) // One node alone cannot vouch for the masters.
 		st.put("b", "after the refill")
 		st.awaitNeed("forget-disk", false)
 		st.must(st.admin.Flush(st.within(serviceLimit), notes))
@@ -66,6 +74,8 @@ func TestTwoStandInsTakeNothingUntilTheyAreRefilled(t *testing.T) {
 		// Now it is the nodes' first disks that stand in.
 		restartOnDisk(st.stores[0], own[0])
 		restartOnDisk(st.stores[1], own[1])
+		time.Sleep(30 * time.Second)
+		st.confirmFolders(st.stores[:2]...)
 		st.put("c", "after the return")
 		st.awaitRepair()
 		st.blackout(nil)()
@@ -136,7 +146,7 @@ func TestNodesThatLoseTheirFoldersInTurnTakeNoFlush(t *testing.T) {
 	})
 }
 
-// moveToOtherFolders is a bad rollout that waits for each node's repair, and is then undone on all at once. The nodes' disks must be replaceable.
+// moveToOtherFolders is a bad rollout that confirms each node's folder after its repair, and is then undone on all at once.
 func (st *stage) moveToOtherFolders() (other []*disk.Memory) {
 	var own []*disk.Memory
 	st.put("z", "flushed")
@@ -146,6 +156,7 @@ func (st *stage) moveToOtherFolders() (other []*disk.Memory) {
 		st.awaitRepair()
 		own = append(own, restartOnDisk(n, disk.NewMemory()))
 		time.Sleep(30 * time.Second)
+		st.confirmOnceChecked(n)
 	}
 	st.put("b", "meanwhile")
 	time.Sleep(2 * time.Minute)
@@ -154,9 +165,7 @@ func (st *stage) moveToOtherFolders() (other []*disk.Memory) {
 
 // Nothing is lost while the other folders exist. Nor is anything deleted from the first disks, which may be all that is left.
 func TestNodesThatWereRefilledOnOtherFoldersAskForThem(t *testing.T) {
-	s := calm()
-	s.replaceable = true
-	onStage(t, s, func(st *stage) {
+	onStage(t, calm(), func(st *stage) {
 		other := st.moveToOtherFolders()
 		var had [][]string
 		for _, n := range st.stores {

@@ -189,9 +189,7 @@ func TestAClusterThatBootsOnceWithoutTwoDisksIsWholeAfterTheNextBoot(t *testing.
 
 // Each of the owner's logs is in doubt, and only the one with its tablets must stay so.
 func TestALogThatATabletNeedsStaysInDoubt(t *testing.T) {
-	s := calm()
-	s.replaceable = true // Or else the catalog too would wait for the two empty folders.
-	onStage(t, s, func(st *stage) {
+	onStage(t, calm(), func(st *stage) {
 		hasten := st.always(world.Late, step(st.stores[2].Host, "sync", nil))
 		st.put("a", "acknowledged")
 		// The catalog's server lives on, so the catalog can be searched. The master waits for the nodes.
@@ -203,6 +201,7 @@ func TestALogThatATabletNeedsStaysInDoubt(t *testing.T) {
 		st.stores[1].SwapDisk(disk.NewMemory())
 		restore()
 		resume()
+		st.confirmFolders(st.stores[:2]...) // Or else the catalog too would wait for the two empty folders.
 		if got, err := get(st.within(serviceLimit), st.admin, "a"); err == nil {
 			st.t.Errorf("both disks that have the write are away, and yet the row is %q", got)
 		}

@@ -84,9 +84,8 @@ type setting struct {
 	tablets tern.Settings
 	machine string // If it is "HOST:", every node's address has that host.
 
-	gateways    bool // Servers run their Bigtable gateways, and some of the traffic goes through those.
-	relayed     bool // Clients send every put that they can through a relay.
-	replaceable bool // The storage nodes run with --replaceable-disks.
+	gateways bool // Servers run their Bigtable gateways, and some of the traffic goes through those.
+	relayed  bool // Clients send every put that they can through a relay.
 
 	bucket    *world.Bucket // For off-site copies. It may be nil.
 	clusterID string

@@ -42,14 +42,13 @@ func TestBugALogThatCouldNotRollIgnoresAnUnmountedDisk(t *testing.T) {
 
 // B460. That wait is only for a disk that may return, with a record that no other knows of.
 func TestALostDiskNeedsNoPersonUnlessItMayKnowMore(t *testing.T) {
-	fourNodes, replaceable := calm(), calm()
-	fourNodes.Stores, replaceable.replaceable = 4, true
+	fourNodes := calm()
+	fourNodes.Stores = 4
 	for name, c := range map[string]struct {
 		setting setting
 		orderly bool
 	}{
 		"every record has a witness": {setting: fourNodes},
-		"the disks are replaceable":  {setting: replaceable},
 		"the others were stopped":    {setting: calm(), orderly: true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -26,14 +26,12 @@ var errNoCopy = errors.New("no node has a sound copy")
 
 // finding is what the latest round learned of a volume. Only its failures change, under Manager.mu.
 type finding struct {
-	members    [registry.Copies]*files.Node // The runs that it is true of.
-	former     *files.Node                  // The same.
-	heard      bool                         // Each node that may have its files has listed them, or is lost.
-	filled     [registry.Copies]bool        // As from filledMembers.
-	rebuilding bool                         // Some file may have fewer than three copies on its keepers, and a member that is not gone lacks it.
-	open       []registry.Segment
-	unsound    map[ids.File]bool // Sorted files that were listed, but with no sound copy.
-	homeless   int               // Files that lack a copy because a member is lost or full.
+	members  [registry.Copies]*files.Node // The runs that it is true of.
+	former   *files.Node                  // The same.
+	heard    bool                         // Each node that may have its files has listed them, or is lost.
+	filled   [registry.Copies]bool        // As from filledMembers.
+	unsound  map[ids.File]bool            // Sorted files that were listed, but with no sound copy.
+	homeless int                          // Files that lack a copy because a member is lost or full.
 	// awaiting has the files that have a sound copy, and await their writers for another. overdue counts
 	// those that did so in the round before too, unless they count as repairs.
 	awaiting map[storefmt.Name]bool
@@ -79,7 +77,6 @@ func (rm *Manager) noteFindings(v files.Volume, vl *volumeListing, subjects, rep
 	for i, n := range vl.nodes {
 		next.heard = next.heard && (vl.listings[i].err == nil || rm.gone(n))
 	}
-	next.rebuilding = !next.heard
 	next.filled = rm.filledMembers(vl, v, subjects, func(s *subject) bool { return last.awaiting[s.name] })
 	var lostSegments []storefmt.Name
 	for _, s := range subjects {
@@ -88,15 +85,8 @@ func (rm *Manager) noteFindings(v files.Volume, vl *volumeListing, subjects, rep
 				next.overdue++
 			}
 		}
-		if s.open() {
-			next.open = append(next.open, s.segment)
-		}
 		if s.whole() || s.open() || s.unfinished() {
 			continue
-		}
-		awaitsCopy := func(n *files.Node) bool { return s.lackedBy(n) && !rm.gone(n) }
-		if s.sound() > 0 && s.soundOn(v.Keepers()) < registry.Copies && slices.ContainsFunc(v.Nodes[:], awaitsCopy) && !rm.isDoomed(s) {
-			next.rebuilding = true
 		}
 		if s.sound() == 0 && !s.name.Segment {
 			next.unsound[s.name.File] = true
