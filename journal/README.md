@@ -404,6 +404,17 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [1132](1132-a-retried-put-is-a-new-write.md) A retried put is a new write
 - [1140](1140-what-shows-a-decimal-point.md) What shows that a file's point is a decimal point
 - [1141](1141-tests-of-imports-that-were-replaced.md) Tests of imports that were replaced
+- [1100](1100-the-commit-step-is-a-package.md) The commit step is a package, and indexes the writes that were given up
+- [1101](1101-calls-are-steered-by-fields.md) A client's calls are steered by fields, not by context keys
+- [1110](1110-kafka-offsets-are-kept-with-the-table.md) Kafka's offsets are kept with the table
+- [1111](1111-letters-may-not-outlast-readings.md) Dead letters may not outlast the readings
+- [1120](1120-one-mqtt-session-for-a-topic.md) One MQTT session for a topic
+- [1121](1121-stamps-show-a-broker-that-has-gone-back.md) Stamps show a broker that has gone back
+- [1131](1131-a-bigtable-write-names-a-version-by-its-millisecond.md) A Bigtable write names a version by its millisecond
+- [1133](1133-the-gateway-in-the-simulation.md) The gateway in the simulation
+- [1142](1142-four-arguments-that-nothing-can-be-done.md) Four arguments that nothing can be done
+- [1150](1150-no-folder-confirms-itself.md) No folder confirms itself
+- [1181](1181-one-design-of-the-write-path.md) One design of the write path: one admission, one window, one rule for sending again
 
 ## Bugs
 

@@ -634,3 +634,9 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2660](2660-b660-a-separator-in-a-name-passed.md) B660: one device's rows lay under another's prefix, by most separators
 - [2661](2661-b661-a-tsv-file-with-three-decimals-was-refused.md) B661: a TSV file with three decimals was refused
 - [2662](2662-b662-an-export-of-influxdb-was-refused.md) B662: an export of InfluxDB was refused
+- [2620](2620-b620-a-short-burst-stopped-a-server-for-good.md) B620: a short burst stopped a server for good
+- [2630](2630-b630-a-restore-leaves-kafka-offsets-ahead.md) B630: after a restore or a failover a Kafka bridge skips readings, or brings erased ones back
+- [2631](2631-b631-a-killed-kafka-bridge-undoes-a-delete.md) B631: a killed Kafka bridge undoes a delete
+- [2640](2640-b640-a-restored-record-brings-a-holder-back.md) B640: A restored table of sessions brought a replaced bridge back
+- [2651](2651-b651-a-correction-of-a-microsecond-cell-vanished.md) B651: a correction of a cell with microseconds vanished
+- [2663](2663-b663-seaweedfs-was-refused.md) B663: every request to SeaweedFS was refused
