@@ -18,4 +18,5 @@ Each round commits its offsets before its messages count as written. The round u
 
 ## Cost
 
-One small write at the end of each round. Its effect on a bridge's rate has not been measured.
+One small write at the end of each round. On four cores of a busy machine, `BenchmarkKafkaBacklog` took a million readings at 126,000 to 133,000 a second before (3 runs).
+Afterwards it took 119,000 to 134,000 with one partition, and 88,000 to 136,000 with twelve (7 runs, median 117,000). Only the first two of those alternated with the old program's, so the noise is not separated from the cost.
