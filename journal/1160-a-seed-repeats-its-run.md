@@ -17,7 +17,7 @@ So an old bug could refuse any change (B377, B505), and the command that a failu
 
 ## Choice
 
-`test/sim/overlay` reads GOROOT, makes 32 stated replacements, and adds two files of our own. No source of Go is in the repository. An edit that does not fit stops the build, with its file and text.
+`test/sim/overlay` reads GOROOT, makes 31 stated replacements, and adds two files of our own. No source of Go is in the repository. An edit that does not fit stops the build, with its file and text.
 Only the simulation's test program is built so. `world.Bubble` finds out by a variable that the overlay sets, and is plain `synctest.Test` otherwise.
 
 A trial must not depend on those before it in its process, or the command for one subtest would not repeat it. Hence:
