@@ -14,7 +14,7 @@ var sampled = []string{simulation, e2e, bench}
 // alwaysRaced are the broadest tests of the sampled packages.
 var alwaysRaced = []string{
 	"TestSchedules", "TestSchedulesThroughRelays", "TestEveryStep", "TestTheVaultThroughSchedules", "TestEveryOffsitePointRestores",
-	"TestExpiryUnderRandomClocks", "TestReductionsAgreeWithScansThroughSchedules", "TestLastingFaults",
+	"TestExpiryUnderRandomClocks", "TestReductionsAgreeWithScansThroughSchedules", "TestLastingFaults", "TestSchedulesThroughGateways",
 	"TestChaos", "TestTrafficOutlivesTheLeader", "TestTieringKeepsEveryRowUnderLoadAndFaults", "TestDrainingAStorageNode",
 	"TestMastersAreAddedReplacedAndRemoved", "TestEveryCallAndPageIsClosedToThoseWithoutTheRight", "TestOffsiteCommands",
 	"TestFleetOnItsOwnCluster",

@@ -3,7 +3,6 @@ package bigtable
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -86,7 +85,7 @@ func TestBugCancelledScansLeakTheGatewaysBudget(t *testing.T) {
 	for range 8 {
 		running.Go(func() {
 			for ; going(); scans.Add(1) {
-				left := rand.IntN(1500)
+				left := testkit.Dice.IntN(1500)
 				_ = table.ReadRows(t.Context(), google.InfiniteRange(""), func(google.Row) bool { left--; return left > 0 })
 			}
 		})

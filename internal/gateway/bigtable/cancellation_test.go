@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"reflect"
 	"runtime/debug"
@@ -412,7 +411,7 @@ func TestBugManyCancellationsStopTheirConnection(t *testing.T) {
 		callers.Go(func() {
 			for ctx.Err() == nil {
 				call, cancel := context.WithCancel(ctx)
-				time.AfterFunc(rand.N(200*time.Millisecond), cancel)
+				time.AfterFunc(testkit.N(200*time.Millisecond), cancel)
 				_, _ = table.ApplyReadModifyWrite(call, "busy", increment)
 			}
 		})

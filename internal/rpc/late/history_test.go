@@ -140,7 +140,7 @@ func BenchmarkHistory(b *testing.B) {
 	rows, turn := make([]Row, 1000), &Turn{sender: 1, made: 1}
 	for b.Loop() {
 		for i := range rows {
-			rows[i] = Row(rand.Uint64())
+			rows[i] = Row(testkit.Dice.Uint64())
 		}
 		_ = h.Add(turn, rows)
 	}

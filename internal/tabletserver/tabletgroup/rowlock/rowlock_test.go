@@ -2,7 +2,6 @@ package rowlock
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,13 +10,14 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 var theRow = ID{ids.Catalog + 1, "row"}
 
 // holdRow takes a row, keeps it for some time, and lets it go.
 func holdRow(ctx context.Context, l *Table, d time.Duration, large bool) error {
-	return holdRowAs(ctx, l, rand.Uint64(), d, large)
+	return holdRowAs(ctx, l, testkit.Dice.Uint64(), d, large)
 }
 
 // holdRowAs is holdRow for one attempt at a write.
@@ -67,7 +67,7 @@ func TestAWriteWaitsForSlowCallersInTurn(t *testing.T) {
 							}
 						})
 					}
-					time.Sleep(rand.N(3 * each))
+					time.Sleep(testkit.N(3 * each))
 					within, stop := context.WithTimeout(ctx, time.Hour)
 					before := updates.Load()
 					err := insist(within, l, 0, large)
@@ -120,7 +120,7 @@ func TestThePlaceOfAWriteThatWasGivenUpLapses(t *testing.T) {
 
 // insist tries a write again as a client does.
 func insist(ctx context.Context, l *Table, d time.Duration, large bool) error {
-	write := rand.Uint64()
+	write := testkit.Dice.Uint64()
 	return backoff.Until(ctx, func() error { return holdRowAs(ctx, l, write, d, large) })
 }
 
@@ -215,7 +215,7 @@ func TestBugRefusalsAtAHotRowBeginOneRoundAfterAnother(t *testing.T) {
 			running.Go(func() {
 				for ctx.Err() == nil { // None is sent again.
 					w := &Waiter{Began: time.Now()}
-					w.Fingerprint = func() uint64 { time.Sleep(10 * time.Millisecond); return rand.Uint64() }
+					w.Fingerprint = func() uint64 { time.Sleep(10 * time.Millisecond); return testkit.Dice.Uint64() }
 					if l.Lock(ctx, theRow, w) == nil {
 						applied.Add(1)
 						l.Unlock(theRow)
