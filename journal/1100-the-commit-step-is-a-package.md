@@ -29,9 +29,13 @@
 
 `tabletgroup/commit` states five invariants, and owns the commit lock, `late.History` and `late.Queue`, the log's record with its padding, the wait for durability, and the index. Its tests use a fake log. The group keeps what concerns tablets: gates, routing, row locks, cells' timestamps and memtables.
 
+The rows that go into the log, and its trimming, had state of their own and became `logKeeper`. `Group` has 113 methods now.
+
+Calm writes cost as before. With 10,000 calls of ten rows and 300 scans a second, the server's CPU for a row was 6,239, 6,486 and 6,263 ns before, and 6,350, 6,288 and 5,637 ns after, run in turn on a busy machine. The last run acknowledged 1.8% fewer rows in its eight seconds.
+
 Where later work fits:
 
-- `Pipeline.Begin` is the one entry of a direct attempt, and `Pipeline.commit` the one place where any attempt gets a position. A memory of named attempts goes between `Ready` and the check of terms.
+- `Pipeline.Begin` is the one entry of a direct attempt, and `Pipeline.commit` the one place where any attempt gets a position. A name can be claimed in the first, and a share's in the second.
 - `Pipeline.append` builds the record's header under the lock, so a stream's stamp and batch go there. Tablets arrive under the same lock.
 - `AwaitDurable` sees every write end, which is the pace that an admission would measure.
 

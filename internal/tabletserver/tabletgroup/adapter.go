@@ -26,7 +26,7 @@ func (g groupAdapter) Overlapping(table ids.Table, r keys.Range) []*maintenance.
 }
 
 func (g groupAdapter) Publish(revisions []maintenance.Revision) error { return g.tg.publish(revisions) }
-func (g groupAdapter) FlushedThrough() ids.Position                   { return g.tg.flushedThrough() }
+func (g groupAdapter) FlushedThrough() ids.Position                   { return g.tg.keeper.flushedThrough() }
 func (g groupAdapter) Report(task string, err error)                  { g.tg.note(task, err) }
 func (g groupAdapter) Serve(batch []*maintenance.Tablet) {
 	replayed := g.tg.statesOf(batch)

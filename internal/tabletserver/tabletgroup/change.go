@@ -77,7 +77,7 @@ func (tg *Group) tryPublish(revisions []maintenance.Revision) (lost []*tabletSta
 			lost = append(lost, tg.stateOf(r.Tablet))
 		}
 	}
-	tg.rowsDue.Raise()
+	tg.keeper.rowsDue.Raise()
 	tg.changed()
 	tg.maintenance.Changed()
 	return lost, nil

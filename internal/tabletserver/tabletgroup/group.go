@@ -97,23 +97,19 @@ type Group struct {
 	Config
 	ctx context.Context // Ends with the owner's incarnation.
 
-	// commits has the commit lock, which is also held to change the layout or a gate, and guards the fields down to flushedIn.
-	commits   *commit.Pipeline
-	layout    atomic.Pointer[layout]
-	stamps    recentStamps
-	claims    map[tabletID]bool     // The tablets, by start key, on their way into the layout.
-	departed  map[*tabletState]bool // The tablets that have left, and whose rows perhaps only the catalog's log has.
-	flushed   ids.Position          // No tablet needs the log up to here.
-	flushedIn uint64                // A generation in which some tablet needs the next record, so that flushed cannot rise.
+	// commits has the commit lock, which is also held to change the layout or a gate, and guards the fields down to claims.
+	commits *commit.Pipeline
+	layout  atomic.Pointer[layout]
+	stamps  recentStamps
+	claims  map[tabletID]bool // The tablets, by start key, on their way into the layout.
 
 	rowLocks rowlock.Table
 	pauses   groupHistory
 
+	keeper      *logKeeper
 	admission   *admission.Controller
 	maintenance *maintenance.Manager
-	rowsDue     notify.Signal
 	splitDue    notify.Signal
-	trimDue     notify.Signal
 	reviews     reviewSchedule
 
 	rearranged   notify.Broadcast
@@ -134,12 +130,10 @@ func New(ctx context.Context, c Config) *Group {
 		Config:   c,
 		ctx:      ctx,
 		claims:   map[tabletID]bool{},
-		departed: map[*tabletState]bool{},
-		rowsDue:  notify.NewSignal(),
 		splitDue: notify.NewSignal(),
-		trimDue:  notify.NewSignal(),
 		reviews:  reviewSchedule{due: notify.NewSignal()},
 	}
+	tg.keeper = newLogKeeper(tg)
 	tg.commits = commit.New(commit.Config{
 		Server: c.Owner.Name, Guard: c.Late, Log: c.Log, Unpadded: c.System,
 		Confirm: func() func(context.Context) error {
@@ -169,9 +163,9 @@ func (tg *Group) Run() {
 	running.Go(tg.maintenance.Run)
 	running.Go(tg.splitInBackground)
 	if !tg.System {
-		running.Go(tg.logRowsInBackground)
+		running.Go(tg.keeper.logRowsInBackground)
 	}
-	running.Go(tg.trimInBackground)
+	running.Go(tg.keeper.trimInBackground)
 	running.Go(tg.reviewInBackground)
 	running.Wait()
 }

@@ -84,7 +84,7 @@ func (tg *Group) HandOver(tablets []wire.Location, to Receiver, optional bool) (
 		ctx, cancel := context.WithTimeout(tg.ctx, receiverLogTimeout)
 		defer cancel()
 		if to.LogRows(ctx) == nil {
-			tg.forgetDeparted(batch)
+			tg.keeper.forgetDeparted(batch)
 		}
 	}
 	return moved, err
@@ -118,7 +118,7 @@ func (tg *Group) settleOffer(revisions []maintenance.Revision) error {
 		return errs.New(errs.Unknown, "%s does not know who has the tablets: %w", tg.Owner.Name, err)
 	}
 	tg.commits.Lock()
-	tg.depart(claimed)
+	tg.keeper.depart(claimed)
 	tg.commits.Unlock()
 	if len(claimed) < len(revisions) {
 		return errTooSlow

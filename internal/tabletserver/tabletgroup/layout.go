@@ -239,7 +239,7 @@ func (tg *Group) rearrange(out, in []*tabletState) {
 	tg.layout.Store(&next)
 	tg.maintenance.Arrived(stored(in))
 	tg.rearranged.Raise()
-	tg.rowsDue.Raise()
+	tg.keeper.rowsDue.Raise()
 	tg.changed()
 	tg.maintenance.Changed()
 }

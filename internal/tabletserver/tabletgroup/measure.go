@@ -60,7 +60,7 @@ func (tg *Group) Load() wire.Load {
 	flushing, size := tg.maintenance.Flushing(), tg.Env.Memtables.Size()
 	load, t := tg.summarize().load, tg.totals.Load()
 	load.WritesPerS, load.ReadsPerS = t.writesPerS, t.readsPerS
-	load.BufferBytes, load.UnflushedBytes, load.LogBytes = size.Memory, size.Written, tg.Log.BytesAfter(tg.flushedThrough())
+	load.BufferBytes, load.UnflushedBytes, load.LogBytes = size.Memory, size.Written, tg.Log.BytesAfter(tg.keeper.flushedThrough())
 	load.Flushing, load.MergedBytes = flushing, tg.maintenance.MergedBytes()
 	load.ReadCells, load.ReadMemtableCells = tg.readCells.Load(), tg.readMemtableCells.Load()
 	return load

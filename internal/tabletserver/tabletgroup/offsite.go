@@ -30,7 +30,7 @@ func (tg *Group) ServedState(ctx context.Context) (ServedState, error) {
 		return ServedState{}, err
 	}
 	confirmation := tg.Log.Confirm()
-	state := ServedState{Flushed: tg.flushedThrough()}
+	state := ServedState{Flushed: tg.keeper.flushedThrough()}
 	tg.commits.Lock()
 	state.Through = tg.Log.Last()
 	tg.commits.Unlock()

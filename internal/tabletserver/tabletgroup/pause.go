@@ -304,6 +304,6 @@ func (tg *Group) openGates(batch []*tabletState) {
 		}
 	}
 	if len(released) > 0 {
-		tg.depart(released)
+		tg.keeper.depart(released)
 	}
 }

@@ -63,7 +63,7 @@ func (tg *Group) reviewInBackground() {
 			tg.reviews.due.Raise()
 		}
 		tg.splitDue.Raise()
-		tg.trimDue.Raise()
+		tg.keeper.trimDue.Raise()
 		tg.maintenance.Review()
 	}
 }
