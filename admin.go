@@ -75,10 +75,7 @@ func (c *Client) CreateTable(ctx context.Context, s Schema, cuts ...[]byte) erro
 		request.Families = append(request.Families, schema.Change{Op: schema.Create, Family: f.Name, Rule: f.Rule, Aggregate: f.Aggregate})
 	}
 	request.MaxBytes = s.MaxBytes
-	made, err := c.inner.CreateTable(ctx, request)
-	if err == nil && made.MaxBytes != s.MaxBytes {
-		err = errs.New(errs.Unknown, "the table was made, but without its limit: %w", client.ErrNoLimits)
-	}
+	_, err := c.inner.CreateTable(ctx, request)
 	return classifiedWrite(err)
 }
 
@@ -191,10 +188,7 @@ func (c *Client) AlterTable(ctx context.Context, table string, changes ...Change
 	for _, change := range changes {
 		change(&a)
 	}
-	altered, err := c.inner.AlterTable(ctx, &a.request)
-	if limit := a.request.MaxBytes; err == nil && limit != nil && altered.MaxBytes != *limit {
-		err = errs.New(errs.Unknown, "all was changed but the limit: %w", client.ErrNoLimits)
-	}
+	_, err := c.inner.AlterTable(ctx, &a.request)
 	return classifiedWrite(err)
 }
 

@@ -32,15 +32,7 @@ func (c *Client) StartOffsite(ctx context.Context, url string, settings OffsiteS
 
 // ChangeOffsite is StartOffsite that leaves the settings which are not given as they are, or for a first copy at their defaults.
 func (c *Client) ChangeOffsite(ctx context.Context, url string, change OffsiteChange) (*OffsiteStatus, error) {
-	now, err := c.OffsiteStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	settings := DefaultOffsiteSettings()
-	if now.URL != "" { // A leader that has yet to be upgraded goes by these.
-		settings = now.OffsiteSettings
-	}
-	status, err := c.inner.StartOffsite(ctx, &wire.StartOffsiteRequest{URL: url, Settings: settings.Changed(change), Change: &change})
+	status, err := c.inner.StartOffsite(ctx, &wire.StartOffsiteRequest{URL: url, Settings: DefaultOffsiteSettings().Changed(change), Change: &change})
 	return status, classifiedWrite(err)
 }
 

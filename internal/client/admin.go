@@ -51,11 +51,6 @@ func (c *Client) AlterTable(ctx context.Context, r *wire.AlterTableRequest) (*sc
 		if _, err := c.consent(table); err != nil {
 			return nil, err
 		}
-		if r.Protected != nil && *r.Protected && !table.Protected {
-			if err := c.canProtect(ctx, r.Name); err != nil {
-				return nil, err
-			}
-		}
 		aimed := *r
 		aimed.ID, aimed.Version = table.ID, table.Version
 		return toLeaderWithin(ctx, c, wire.AlterTable, &aimed, once, limit)
@@ -279,15 +274,7 @@ func (c *Client) Settings(ctx context.Context) (*wire.Settings, error) {
 
 // ChangeSettings changes some, and returns all.
 func (c *Client) ChangeSettings(ctx context.Context, change wire.SettingsChange) (*wire.Settings, error) {
-	settings, err := toLeader(ctx, c, wire.ChangeSettings, &change, idempotent)
-	if !errs.Is(err, errs.Unimplemented) {
-		return settings, err
-	}
-	if settings, err = c.Settings(ctx); err != nil { // The leader has yet to be upgraded.
-		return nil, err
-	}
-	*settings = settings.Changed(change)
-	return settings, c.SetSettings(ctx, settings)
+	return toLeader(ctx, c, wire.ChangeSettings, &change, idempotent)
 }
 
 // SetSettings replaces them.

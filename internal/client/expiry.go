@@ -2,13 +2,12 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// Cutoffs returns wire.Description.Cutoffs. If a node of cluster version 3 answers, it goes by this machine's clock.
+// Cutoffs returns wire.Description.Cutoffs.
 func (c *Client) Cutoffs(ctx context.Context, name string) (map[string]int64, error) {
 	var d *wire.Description
 	err := c.retrying(ctx, func() (err error) {
@@ -17,9 +16,6 @@ func (c *Client) Cutoffs(ctx context.Context, name string) (map[string]int64, er
 	})
 	if err != nil {
 		return nil, err
-	}
-	if d.Cutoffs == nil {
-		d.Cutoffs = d.Families.Cutoffs(func(age time.Duration) int64 { return time.Now().UnixMicro() - age.Microseconds() })
 	}
 	return d.Cutoffs, c.options.Instance.CheckTable(&d.Table)
 }

@@ -26,18 +26,6 @@ func (c *Client) consent(table *schema.Table) (version uint64, _ error) {
 	return table.Version, nil
 }
 
-// canProtect keeps a caller that relies on guards from taking the word of a leader that ignores them.
-func (c *Client) canProtect(ctx context.Context, table string) error {
-	if c.options.Guard == nil {
-		return nil
-	}
-	_, err := toLeader(ctx, c, wire.CanProtect, &wire.TableName{Name: table}, repeatable)
-	if errs.Is(err, errs.Unimplemented) {
-		return errs.New(errs.Precondition, "this cluster's protection would not stop a command that is under way: upgrade every node first")
-	}
-	return err
-}
-
 // mutateWithConsent changes a row if the client's guard lets it.
 func (t *Table) mutateWithConsent(ctx context.Context, row []byte, cells []cell.Cell) error {
 	reply, err := onLatest(ctx, t.name, t.client.target, func(table *schema.Table) (*wire.CheckAndMutateReply, error) {

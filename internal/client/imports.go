@@ -42,9 +42,7 @@ func (c *Client) DropMark(ctx context.Context, name string) (DropMark, error) {
 		mark.Families[f.Name] = f.Born
 	}
 	ticket, err := toCatalog(ctx, c, wire.LastDrop, &wire.LastDropRequest{Table: table.ID})
-	if errs.Is(err, errs.Unimplemented) { // The server has yet to be upgraded.
-		return mark, nil
-	} else if err != nil {
+	if err != nil {
 		return mark, err
 	}
 	mark.Ticket = *ticket
@@ -54,9 +52,7 @@ func (c *Client) DropMark(ctx context.Context, name string) (DropMark, error) {
 // Time returns the cluster's time at some moment of the call, in microseconds.
 func (c *Client) Time(ctx context.Context) (int64, error) {
 	micros, err := toCatalog(ctx, c, wire.ClusterTime, &rpc.None{})
-	if errs.Is(err, errs.Unimplemented) { // As above.
-		return time.Now().UnixMicro(), nil
-	} else if err != nil {
+	if err != nil {
 		return 0, err
 	}
 	return *micros, nil
@@ -68,12 +64,12 @@ func (c *Client) ReserveTimestamps(ctx context.Context, name string, spans []wir
 	for part := range slices.Chunk(slices.Clone(spans), wire.MaxReservedSpans) {
 		part[0].From = max(part[0].From, end)
 		given, err := toCatalog(ctx, c, wire.ReserveTimestamps, &wire.ReserveTimestampsRequest{Name: name, Spans: part})
-		if err != nil && !errs.Is(err, errs.Unimplemented) { // As above.
+		if err != nil {
 			return nil, err
 		}
 		for i, span := range part {
 			start := max(span.From, end)
-			if err == nil && i < len(*given) {
+			if i < len(*given) {
 				start = (*given)[i]
 			}
 			starts, end = append(starts, start), start+span.Micros

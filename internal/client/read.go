@@ -282,7 +282,7 @@ func (s *scan) send(ctx context.Context, m *locate.Map, server *locate.Server, s
 		window.End = ranges[maxSubScanRanges-1].End
 	}
 	request := &wire.ReadRequest{Table: m.Table(), Ranges: ranges.Intersect(window), Reverse: q.Reverse, Filter: q.Filter, Once: q.Once}
-	request.Keeps, request.Blocks = wire.MaxKeeps, block.Newest
+	request.Keeps = wire.MaxKeeps
 	if q.Limit > 0 {
 		request.Limit = q.Limit - s.rows
 	}

@@ -87,7 +87,7 @@ type member struct {
 // absence is the time for which writes have wanted something in vain. The zero value means that they have not.
 type absence struct {
 	since    time.Time
-	hopeless bool // It is not for slowness, but as in a version without relays.
+	hopeless bool // The cluster has refused promptly, so waiting does not help.
 }
 
 // shorter notes that a write wants it now, and reports whether the absence is within a limit.
@@ -275,7 +275,7 @@ func (r *relays) read(g *group) bool {
 	if crowded { // A call that is cancelled loses its connection.
 		ctx, hedgeAfter = context.WithoutCancel(ctx), retryEvery
 	}
-	answers, unimplemented := make(chan readings, len(untried)), false
+	answers := make(chan readings, len(untried))
 	for unanswered := len(untried); unanswered > 0; {
 		var next <-chan time.Time
 		if len(untried) > 0 {
@@ -288,12 +288,12 @@ func (r *relays) read(g *group) bool {
 			if got.err == nil && r.install(g, got.addr, got.members) {
 				return true
 			}
-			unanswered, unimplemented = unanswered-1, unimplemented || errs.Is(got.err, errs.Unimplemented)
+			unanswered--
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.outdated, g.lacking.hopeless = true, unimplemented
+	r.outdated = true
 	return false
 }
 

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 
-	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/model/cell"
@@ -49,9 +48,7 @@ func (t *Table) PutIfAbsent(ctx context.Context, row []byte, puts []cell.Cell) e
 	logged, err := toOwner(ctx, t, row, wire.PutIfAbsent, func(id ids.Table) *wire.PutIfAbsentRequest {
 		return &wire.PutIfAbsentRequest{Table: id, Row: row, Puts: puts}
 	})
-	if errs.Is(err, errs.Unimplemented) {
-		return errs.New(errs.Busy, "the row's server is too old to put a cell only if it is absent: upgrade the cluster")
-	} else if err == nil {
+	if err == nil {
 		t.client.directory.Wrote(*logged)
 	}
 	return err

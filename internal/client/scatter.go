@@ -215,10 +215,6 @@ func (c *Client) reduceAt(ctx context.Context, addr string, request *wire.Reduce
 func (s *scatter) settle(ctx context.Context, call *scatterCall) (setback, err error) {
 	o := call.owner
 	s.calls, o.calls = s.calls-1, o.calls-1
-	if errs.Is(call.err, errs.Unimplemented) {
-		return nil, errs.New(errs.Unimplemented,
-			"the table server at %s runs an earlier version of Tern, which has no count, latest or series: finish the upgrade, or scan the rows", o.server.Addr)
-	}
 	if errs.KindOf(call.err).Final() {
 		return nil, call.err
 	}

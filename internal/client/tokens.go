@@ -1,26 +1,18 @@
 package client
 
 import (
-	"cmp"
 	"context"
 
-	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
-
-// ErrNoLimits is for a master that has ignored a limit on a token or a table.
-var ErrNoLimits error = errs.New(errs.Unimplemented, "the leading master is too old to know limits: upgrade the cluster, and set the limit then")
 
 // CreateToken returns the secret of a new token.
 func (c *Client) CreateToken(ctx context.Context, token *access.Token) (string, error) {
 	reply, err := toLeader(ctx, c, wire.CreateToken, token, once)
 	if err != nil {
 		return "", err
-	}
-	if token.Limited() && !reply.Limited {
-		return "", cmp.Or(c.RevokeToken(ctx, token.Name), ErrNoLimits)
 	}
 	return reply.Secret, nil
 }

@@ -45,7 +45,6 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	tablesOf := func(l *leader) *tables.Manager { return l.tables }
 	handle(m, calls, wire.CreateTable, tablesOf, (*tables.Manager).CreateTable)
 	handle(m, calls, wire.AlterTable, tablesOf, (*tables.Manager).AlterTable)
-	handle(m, calls, wire.CanProtect, tablesOf, (*tables.Manager).CanProtect)
 	handle(m, calls, wire.DropTable, tablesOf, (*tables.Manager).DropTable)
 	handle(m, calls, wire.ListTables, tablesOf, (*tables.Manager).ListTables)
 	handle(m, calls, wire.Flush, tablesOf, (*tables.Manager).Flush)

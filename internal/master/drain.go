@@ -170,7 +170,7 @@ func (l *leader) requireOthersKnown(ctx context.Context, leaving string) error {
 	nodes := slices.DeleteFunc(slices.Clone(l.Files.View().Nodes), (*files.Node).Lost)
 	unaware := parallel.Map(len(nodes), nodes, func(n *files.Node) string {
 		known, err := wire.EtcdMembers.Call(ctx, l.Pool, n.Addr, &rpc.None{})
-		if errs.Is(err, errs.Unimplemented) || err == nil && slices.ContainsFunc(*known, func(addr string) bool { return slices.Contains(staying, addr) }) {
+		if err == nil && slices.ContainsFunc(*known, func(addr string) bool { return slices.Contains(staying, addr) }) {
 			return ""
 		}
 		return n.Name

@@ -7,7 +7,7 @@
 // the old one began without knowing what that was, and a deposed one does no harm.
 //
 // The loops are in the packages inside this one. From the bottom up: lead has what they
-// share; upgrade raises the cluster's version; clustertime keeps the time of day;
+// share; clustertime keeps the time of day;
 // servermgr knows the servers, and fences the dead; partition finds those that are as good
 // as dead; assign gives tablets to servers, and balancer rearranges them; tables makes
 // and drops tables and backups; filegc deletes files; and checker is tern check.
@@ -41,7 +41,6 @@ import (
 	"github.com/terntables/tern/internal/master/partition"
 	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/master/tables"
-	"github.com/terntables/tern/internal/master/upgrade"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -111,17 +110,16 @@ type Config struct {
 // master is what outlives a term.
 type master struct {
 	Config
-	files    *files.Client
-	catalog  *catalog.Client
-	late     *late.Guard
-	leading  atomic.Pointer[leader]
-	fences   atomic.Int64 // Of servers that had not been told to stop, in all its terms.
-	events   event.Log
-	hold     clustertime.Hold
-	heedless upgrade.Heedless
-	doubt    atomic.Pointer[error] // Nil, or why the storage nodes did not vouch for the timeline when last asked.
-	notedIn  timeline.ID           // The timeline in which Place was last recorded. Only notePlace uses it.
-	blindAt  time.Time             // When it last resigned with errBlind or errSlow. It changes only between terms.
+	files   *files.Client
+	catalog *catalog.Client
+	late    *late.Guard
+	leading atomic.Pointer[leader]
+	fences  atomic.Int64 // Of servers that had not been told to stop, in all its terms.
+	events  event.Log
+	hold    clustertime.Hold
+	doubt   atomic.Pointer[error] // Nil, or why the storage nodes did not vouch for the timeline when last asked.
+	notedIn timeline.ID           // The timeline in which Place was last recorded. Only notePlace uses it.
+	blindAt time.Time             // When it last resigned with errBlind or errSlow. It changes only between terms.
 }
 
 // leader is a master during one term.
@@ -131,7 +129,6 @@ type leader struct {
 	resign context.CancelCauseFunc
 	began  time.Time
 
-	upgrade        *upgrade.Monitor
 	time           *clustertime.Service
 	serverMgr      *servermgr.Manager
 	assigner       *assign.Assigner
@@ -303,11 +300,6 @@ func (m *master) stand(ctx context.Context) error {
 	if !m.blindAt.IsZero() && time.Since(m.blindAt) < blindFor {
 		wait = standAside
 	}
-	others, err := m.Registry.Masters(ctx)
-	if err != nil {
-		return err
-	}
-	m.heedless.Note(others)
 	seen, err := m.Registry.Sight(ctx)
 	if err != nil {
 		return err
@@ -329,9 +321,6 @@ func (m *master) stand(ctx context.Context) error {
 	}}
 	l.settingsTurn, l.drainTurn, l.removalTurn = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	if err := l.readSettings(ctx); err != nil {
-		return err
-	}
-	if l.upgrade, err = upgrade.Start(l.Term, m.Members, &m.heedless, servers); err != nil {
 		return err
 	}
 	if l.time, err = clustertime.Start(l.Term, m.Name, m.Addr, m.Clock, servers, &m.hold, seen); err != nil {

@@ -93,10 +93,10 @@ func answers[Reply any](ctx context.Context, pool *rpc.Pool, method rpc.Method[r
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	_, err := method.Call(ctx, pool, addr, &rpc.None{})
-	return err == nil || errs.Is(err, errs.Unimplemented)
+	return err == nil
 }
 
-// probeMaster succeeds if a master can change something in etcd, which its own member must then have stored. Cluster version 5 lacks it.
+// probeMaster succeeds if a master can change something in etcd, which its own member must then have stored.
 const probeMaster = rpc.Method[rpc.None, rpc.None]("control.probe-master")
 
 func (m *master) probe(ctx context.Context, _ *rpc.None) (*rpc.None, error) {

@@ -95,7 +95,6 @@ func (l *leader) statusWith(ctx context.Context, addStores func(*wire.Status)) (
 			s.Need(fmt.Sprintf("table %s is tiered by age, but the cluster has no bucket: start a master with --bucket, or turn its tiering off", table.Name))
 		}
 	}
-	l.upgrade.AddTo(s)
 	l.time.AddTo(s, tables)
 	l.addServers(s)
 	addStores(s)

@@ -42,7 +42,7 @@ func (l *leader) createToken(ctx context.Context, token *access.Token) (*wire.Se
 			return nil, err
 		}
 	}
-	if err := l.CheckLimits(token.RowsPerSecond, token.BytesPerSecond); err != nil {
+	if err := lead.CheckLimits(token.RowsPerSecond, token.BytesPerSecond); err != nil {
 		return nil, err
 	}
 	secret := access.NewSecret()
@@ -51,7 +51,7 @@ func (l *leader) createToken(ctx context.Context, token *access.Token) (*wire.Se
 		return nil, err
 	}
 	l.Log.Info("made a token", "event", "admin", "why", askedBy(ctx), "token", token.Name, "grants", fmt.Sprintf("%+v", token.Grants))
-	return &wire.Secret{Secret: secret, Limited: token.Limited()}, nil
+	return &wire.Secret{Secret: secret}, nil
 }
 
 func (l *leader) listTokens(ctx context.Context, _ *rpc.None) (*[]access.Token, error) {
@@ -89,7 +89,7 @@ func (l *leader) revokeToken(ctx context.Context, request *wire.TokenName) (*rpc
 }
 
 // spreadRevocation returns once each server has heard of it or is fenced, and each other master has heard or has lost its lease.
-// A server that joins later reads the tokens first. A node from before registry.Safeguards cannot be told, and goes by etcd alone.
+// A server that joins later reads the tokens first.
 func (l *leader) spreadRevocation(ctx context.Context, hash access.Hash) error {
 	stale := time.Now().Add(access.StaleAfter)
 	var heard sync.Map // Whether it has, by storage node, incarnation, or by a master's name.
@@ -99,7 +99,7 @@ func (l *leader) spreadRevocation(ctx context.Context, hash access.Hash) error {
 		}
 		ctx, cancel := context.WithTimeout(ctx, tellTimeout)
 		defer cancel()
-		if _, err := call(ctx); err != nil && !errs.Is(err, errs.Unimplemented) {
+		if _, err := call(ctx); err != nil {
 			return err
 		}
 		heard.Store(node, true)

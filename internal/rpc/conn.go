@@ -78,6 +78,8 @@ type conn struct {
 	unfinished *header
 	received   []byte
 
+	peerVersion byte // Set when a read fails with ErrEarlierVersion.
+
 	far      bool         // Set at the caller's end, if the node is on another host.
 	retires  time.Time    // Set there too, if it is relayed: it is not used again after that.
 	label    string       // Set there too, once it has been sent.
@@ -191,7 +193,8 @@ func (c *conn) readHeader() (header, error) {
 	if err != nil {
 		return header{}, unexpected(err)
 	}
-	if b[0] == earlierVersion {
+	if 0 < b[0] && b[0] <= lastEarlierVersion {
+		c.peerVersion = b[0]
 		return header{}, ErrEarlierVersion
 	} else if b[0] != version {
 		return header{}, errs.New(errs.Corrupt,

@@ -15,8 +15,7 @@ import (
 
 // Tunnel asks a node to connect to the server at an address. After one empty message, the connection carries no more
 // frames of its own: the node copies bytes both ways. TLS and the token go through it, so it lends no authority.
-// Its name on the wire is what earlier clients send.
-const Tunnel = Stream[string]("relay")
+const Tunnel = Stream[string]("tunnel")
 
 const (
 	// A client looks for a tunnel once its dials to an address have failed for tunnelAfter, and then tries one node

@@ -6,10 +6,11 @@ import (
 )
 
 // Each frame begins with the protocol's version, so neither end acts on a byte from a peer that has another.
+// It differs from each earlier one in two bits, so that a flipped bit cannot pass for a refusal.
 const (
-	version = 2
-	// earlierVersion is that of the programs of cluster versions 1 and 2.
-	earlierVersion = 1
+	version = 7
+	// lastEarlierVersion is that of cluster versions 3 to 6. Cluster versions 1 and 2 had 1.
+	lastEarlierVersion = 2
 )
 
 // ErrEarlierVersion is in the error of a call to a node of such a program. The node has refused the call.
@@ -20,5 +21,5 @@ var ErrEarlierVersion = errs.New(errs.Unreachable, "it runs an earlier version o
 func (s *session) refuseEarlierCaller() {
 	why := errs.New(errs.Precondition, "the cluster runs a later version of Tern than this program: "+
 		"install the new tern command, or rebuild the program with the new Go client")
-	_ = s.writeFrameOf(earlierVersion, frameGoodbye, codec.Marshal(why))
+	_ = s.writeFrameOf(s.peerVersion, frameGoodbye, codec.Marshal(why))
 }

@@ -24,6 +24,11 @@ func listenLocally(t *testing.T) net.Listener {
 }
 
 func TestACallerOfTheEarlierVersionIsToldToRebuild(t *testing.T) {
+	callAsEarlier(t, 1)
+	callAsEarlier(t, lastEarlierVersion)
+}
+
+func callAsEarlier(t *testing.T, earlierVersion byte) {
 	var s Server
 	var ran atomic.Bool
 	change.Handle(&s, func(context.Context, *None) (*None, error) { ran.Store(true); return nil, nil })
@@ -46,6 +51,11 @@ func TestACallerOfTheEarlierVersionIsToldToRebuild(t *testing.T) {
 
 // Its caller may then try another node, and knows that nothing was changed.
 func TestANodeOfTheEarlierVersionIsUnreachable(t *testing.T) {
+	callEarlierNode(t, 1)
+	callEarlierNode(t, lastEarlierVersion)
+}
+
+func callEarlierNode(t *testing.T, earlierVersion byte) {
 	l := listenLocally(t)
 	go func() {
 		if socket, err := l.Accept(); err == nil {

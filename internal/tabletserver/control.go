@@ -127,9 +127,6 @@ func (s *server) report(ctx context.Context, in *incarnation, request *control.P
 	}
 	s.time.Observe(request.Time)
 	s.quotas.Obey(request.Quotas)
-	if request.Version > s.clusterVersion() { // A poll may be late.
-		s.version.Store(int64(request.Version))
-	}
 	advice := tabletgroup.Advice{Settings: request.Settings, MeanLoad: request.MeanLoad, Servers: len(s.roster.All())}
 	s.Scheduler.SetServers(advice.Servers)
 	data := in.groups[ids.DataGroup]

@@ -16,7 +16,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// lastDrop returns a number that rises with every drop of rows that lands. Before registry.Safeguards, only tickets show drops.
+// lastDrop returns a number that rises with every drop of rows that lands. Only tickets show the drops from before cluster version 6.
 func (s *server) lastDrop(ctx context.Context, request *wire.LastDropRequest) (*ids.Ticket, error) {
 	var last, count ids.Ticket
 	for row, err := range s.catalog.Scan(ctx, request.Table, keys.Range{}, catalog.Skip{Bodies: true}) {

@@ -157,14 +157,13 @@ func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGro
 		Catalog:       s.catalog,
 		Env:           tablet.NewEnv(s.cache, nil),
 		Clock:         s.time,
-		Version:       s.clusterVersion,
 		Logger:        s.Log,
 		MemtableBytes: s.MemtableBytes,
 		LogBytes:      s.LogBytes,
 		Workers:       min(max(workclass.Cores()/4, 2), 8),
 	}
 	c.Env.Time, c.RefreshTime = s.time, s.refreshWatermark
-	c.Env.Memtables.PackBytes, c.Env.Memtables.Blocks = s.PackBytes, s.blockVersion
+	c.Env.Memtables.PackBytes = s.PackBytes
 	c.FlushCatalog = s.flushCatalog
 	c.Scheduler, c.Slow = s.Scheduler, &s.slow
 	if id == ids.CatalogGroup {
@@ -193,7 +192,7 @@ func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGro
 		Masters:      s.masters,
 		Filler:       replay.Filler(),
 		Prompt:       id == ids.CatalogGroup,
-		Version:      s.clusterVersion,
+		Journals:     true,
 		Group:        s.logGroup,
 	})
 	if err != nil {

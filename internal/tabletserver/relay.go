@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -15,8 +14,7 @@ import (
 // handleRelaying lets the server be a relay until ctx ends, and take writes from one.
 func (s *server) handleRelaying(ctx context.Context, calls *rpc.Server) {
 	unfit := func() bool { return s.leaving.Load() || s.current.Load() == nil || s.stale() }
-	carries := func() bool { return s.clusterVersion() >= registry.Journals }
-	sending := relay.NewRelay(ctx, calls, relay.Config{Name: s.Name, Pool: s.Pool, Roster: s.roster.Get, Unfit: unfit, Quotas: &s.quotas, Carries: carries})
+	sending := relay.NewRelay(ctx, calls, relay.Config{Name: s.Name, Pool: s.Pool, Roster: s.roster.Get, Unfit: unfit, Quotas: &s.quotas})
 	receiving := relay.NewReceiver(calls, s.late, s.writeShares)
 	metrics.AtScrape(s.Metrics, func(report metrics.Report) {
 		sending.Measure(report)

@@ -25,7 +25,7 @@ type rollCaller struct {
 
 // begin takes the run count that has just been published. A server that joins later starts from there.
 func (c *rollCaller) begin(s *server, in *incarnation, published int64) {
-	if s.clusterVersion() < registry.Safeguards || c.busy.Swap(true) {
+	if c.busy.Swap(true) {
 		return
 	}
 	go func() {

@@ -111,7 +111,6 @@ type server struct {
 	current atomic.Pointer[incarnation] // Nil between two.
 	leaving atomic.Bool
 	emptied atomic.Bool               // It is leaving, has no tablet, and its farewell is over.
-	version atomic.Int64              // See clusterVersion.
 	polled  atomic.Pointer[time.Time] // When a master last asked for a report.
 
 	lease        atomic.Pointer[registry.Lease] // The latest; nil before the first.
@@ -224,9 +223,6 @@ func (s *server) stale() bool {
 	return lease != nil && lease.Overdue()
 }
 
-// clusterVersion returns a version that the cluster has reached, or zero before the masters have answered.
-func (s *server) clusterVersion() registry.Version { return registry.Version(s.version.Load()) }
-
 // connect waits for the masters.
 func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 	err := backoff.Steps(ctx,
@@ -236,11 +232,6 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 			if s.roster, err = s.Registry.MirrorServers(ctx); err == nil {
 				s.late = discovery.NewGuard(calls, s.roster, s.Pool, s.files.HasNodeAt)
 			}
-			return err
-		},
-		func() error { // The first segments of its logs come before the first poll.
-			version, err := s.Registry.ClusterVersion(ctx)
-			s.version.CompareAndSwap(0, int64(version))
 			return err
 		},
 		func() (err error) { s.masters, err = s.Registry.MirrorMasters(ctx); return err },

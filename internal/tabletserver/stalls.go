@@ -111,7 +111,7 @@ func (m *stallMeter) within(now time.Time, window time.Duration) (count int, tot
 func (s *server) declareStalls(ctx context.Context, joined registry.Server) {
 	for declared := steady; ctx.Err() == nil; {
 		changed := s.stalls.changed.Next()
-		if s.stalls.verdict() != declared && s.clusterVersion() >= registry.Journals {
+		if s.stalls.verdict() != declared {
 			_ = backoff.Until(ctx, func() error { // It fails only if ctx ends.
 				if declared = s.stalls.verdict(); declared == steady {
 					return s.Registry.DeclareSteady(ctx, joined)

@@ -23,12 +23,11 @@ const (
 
 // load writes new rows to a table through one long-lived client, and reads acknowledged ones back.
 type load struct {
-	timestamp tern.Timestamp
-	c         *cluster
-	table     *tern.Table
-	name      string
-	cancel    context.CancelFunc
-	running   sync.WaitGroup
+	c       *cluster
+	table   *tern.Table
+	name    string
+	cancel  context.CancelFunc
+	running sync.WaitGroup
 
 	mu    sync.Mutex // Guards the fields below.
 	acked []int
@@ -38,18 +37,11 @@ type load struct {
 // startLoad creates a table, and returns once a write to it has been acknowledged.
 func (c *cluster) startLoad(table string) *load {
 	c.t.Helper()
-	return c.startLoadAs(func(*tern.Client) {}, table, tern.ServerTime)
-}
-
-// startLoadAs is startLoad for a client that is prepared in some way, and gives its puts some timestamp.
-func (c *cluster) startLoadAs(prepare func(*tern.Client), table string, timestamp tern.Timestamp) *load {
-	c.t.Helper()
 	c.createTable(table, "f", "--cut", rowKey(2), "--cut", rowKey(3))
 	client, err := tern.Connect(c.ctx, strings.Split(c.locator[1], ",")...)
 	c.must("connecting", err)
-	prepare(client)
 	ctx, cancel := context.WithCancel(c.ctx)
-	l := &load{c: c, table: client.Table(table), name: table, timestamp: timestamp, cancel: cancel}
+	l := &load{c: c, table: client.Table(table), name: table, cancel: cancel}
 	c.t.Cleanup(func() {
 		cancel()
 		l.running.Wait()
@@ -71,7 +63,7 @@ func (c *cluster) startLoadAs(prepare func(*tern.Client), table string, timestam
 func (l *load) write(ctx context.Context, n int) {
 	ctx, cancel := context.WithTimeout(ctx, loadLimit)
 	defer cancel()
-	err := l.table.Apply(ctx, []byte(rowKey(n)), tern.Put("f", []byte("q"), l.timestamp, []byte(rowValue(n))))
+	err := l.table.Apply(ctx, []byte(rowKey(n)), tern.Put("f", []byte("q"), tern.ServerTime, []byte(rowValue(n))))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err == nil {

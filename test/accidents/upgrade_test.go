@@ -87,7 +87,7 @@ func mustSurviveUpgrade(c *cluster) {
 }
 
 func TestUpgradeAfterACrashOf54a231f(t *testing.T)  { upgradeAfterACrash(t, "54a231f") }
-func TestUpgradeAfterACrashOf7b6468c(t *testing.T)  { upgradeAfterACrash(t, "7b6468c") }
+func TestUpgradeAfterACrashOf5206ee07(t *testing.T) { upgradeAfterACrash(t, "5206ee07") }
 func TestUpgradeAfterACrashOf82e4e8d6(t *testing.T) { upgradeAfterACrash(t, "82e4e8d6") }
 
 // Every node is killed, and so every log is unsealed. Afterwards the earlier program gets neither the folders nor an answer.
@@ -115,7 +115,7 @@ func upgradeAfterACrash(t *testing.T, commit string) {
 			before := folderState(c, node)
 			c.start(node)
 			c.awaitExit(node)
-			mustLog(c, node, "the label has format 2")
+			mustLog(c, node, "the label has format 3")
 			mustBeUnchanged(c, node, before)
 		}
 		c.binary = currentBinary(t)
@@ -126,7 +126,7 @@ func upgradeAfterACrash(t *testing.T, commit string) {
 }
 
 func TestUpgradeOfAFleetFrom54a231f(t *testing.T)  { upgradeOfAFleet(t, "54a231f") }
-func TestUpgradeOfAFleetFrom7b6468c(t *testing.T)  { upgradeOfAFleet(t, "7b6468c") }
+func TestUpgradeOfAFleetFrom5206ee07(t *testing.T) { upgradeOfAFleet(t, "5206ee07") }
 func TestUpgradeOfAFleetFrom82e4e8d6(t *testing.T) { upgradeOfAFleet(t, "82e4e8d6") }
 
 // A table has time windows in files, and long logs. The power is cut during another import, so those logs may end in a torn record.
@@ -176,7 +176,7 @@ func upgradeOfAFleet(t *testing.T, commit string) {
 }
 
 func TestUpgradeWithABucketFrom54a231f(t *testing.T)  { upgradeWithABucket(t, "54a231f") }
-func TestUpgradeWithABucketFrom7b6468c(t *testing.T)  { upgradeWithABucket(t, "7b6468c") }
+func TestUpgradeWithABucketFrom5206ee07(t *testing.T) { upgradeWithABucket(t, "5206ee07") }
 func TestUpgradeWithABucketFrom82e4e8d6(t *testing.T) { upgradeWithABucket(t, "82e4e8d6") }
 
 // The nodes are stopped in good order. The files, and a copy of a backup, are in a bucket.
@@ -190,7 +190,7 @@ func upgradeWithABucket(t *testing.T, commit string) {
 	c.mustServe()
 	mustBeTheSame()
 	copyIn()
-	if commit != "82e4e8d6" { // The others noted no places, so these folders could as well be a copy on which the upgrade is tried out.
+	if commit == "54a231f" { // It noted no places, so these folders could as well be a copy on which the upgrade is tried out.
 		garbage := makeGarbage(c, bucket)
 		mustSay(c, "confirm-recovery --claim-bucket", "status")
 		c.wait(3 * time.Second)
@@ -205,7 +205,7 @@ func upgradeWithABucket(t *testing.T, commit string) {
 }
 
 func TestUpgradeKilledAtEveryStepFrom54a231f(t *testing.T)  { upgradeKilledAtEveryStep(t, "54a231f") }
-func TestUpgradeKilledAtEveryStepFrom7b6468c(t *testing.T)  { upgradeKilledAtEveryStep(t, "7b6468c") }
+func TestUpgradeKilledAtEveryStepFrom5206ee07(t *testing.T) { upgradeKilledAtEveryStep(t, "5206ee07") }
 func TestUpgradeKilledAtEveryStepFrom82e4e8d6(t *testing.T) { upgradeKilledAtEveryStep(t, "82e4e8d6") }
 
 // The new program is killed again and again, each time a little later, until it has had time to recover every tablet.
@@ -286,7 +286,7 @@ func TestBugARecoveryFromAFolderOfBeforeTheUpgradeIgnoresTheCopies(t *testing.T)
 }
 
 func TestUpgradeOfTernUpFrom54a231f(t *testing.T)  { upgradeOfTernUp(t, "54a231f") }
-func TestUpgradeOfTernUpFrom7b6468c(t *testing.T)  { upgradeOfTernUp(t, "7b6468c") }
+func TestUpgradeOfTernUpFrom5206ee07(t *testing.T) { upgradeOfTernUp(t, "5206ee07") }
 func TestUpgradeOfTernUpFrom82e4e8d6(t *testing.T) { upgradeOfTernUp(t, "82e4e8d6") }
 
 // The new version's `tern up` runs on a folder that the old version's made.
@@ -313,7 +313,7 @@ func upgradeOfTernUp(t *testing.T, commit string) {
 		before := folderState(c, "up")
 		c.spawn("up", "up", "--dir", c.dir("up"), "--port", "0")
 		c.awaitExit("up")
-		mustLog(c, "up", "the label has format 2")
+		mustLog(c, "up", "the label has format 3")
 		mustBeUnchanged(c, "up", before)
 	})
 }

@@ -253,7 +253,7 @@ func (p planner) task(name string, needs ...*job) *job {
 func (p planner) earlierPrograms() (jobs []*job) {
 	tern, _ := p.program(false)
 	self, _ := os.Executable()
-	for _, commit := range append([]string{testkit.Version3Commit, testkit.Version4Commit, testkit.Version5Commit}, testkit.EarlierCommits...) {
+	for _, commit := range testkit.EarlierCommits {
 		jobs = append(jobs, p.preparation("program of "+commit, []string{self, buildEarlier, commit}, tern))
 	}
 	return jobs

@@ -34,26 +34,6 @@ func TestBugPutTakesNoDateForMicroseconds(t *testing.T) {
 	tern(t, "put", "t", "k", "r:v=1", "--timestamp", "20270108").fails("may be a date")
 }
 
-// B348.
-func TestBugATokenThatMayOnlyWriteDeletesInAClusterOfVersion5(t *testing.T) {
-	t.Parallel()
-	c, token := &cluster{t: t, dir: t.TempDir()}, filepath.Join(t.TempDir(), "token")
-	earlier := testkit.EarlierProgram(t, testkit.Version5Commit)
-	c.up = start(t, t.TempDir(), nil, earlier, "up", "--dir", c.dir, "--port", "0", "--servers", "1", "--secure")
-	t.Cleanup(func() {
-		_ = c.up.Cmd.Process.Signal(syscall.SIGTERM)
-		c.up.exitCode()
-	})
-	eventually(t, "it serves", func() bool { return strings.Contains(c.up.Stdout.String()+c.up.Stderr.String(), "is serving") })
-	c.run("table create t r")
-	c.run("token create w --write t --out %s", token)
-	c.run("put t a r:v=1")
-	c.run("delete t a --token-file %s", token)
-	c.tern("get", "t", "a").fails()
-	start(t, t.TempDir(), nil, earlier, "--cluster", c.file(), "table", "alter", "t", "--protected").succeeds() // This program would refuse.
-	c.tern("delete", "t", "a", "--token-file", token).fails("protected")
-}
-
 // B601. The text is stored in the file as it is, so only the checksum shows the changed digit.
 func TestBugADamagedCompressedFileStoresFalseRows(t *testing.T) {
 	t.Parallel()

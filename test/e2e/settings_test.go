@@ -89,7 +89,7 @@ func TestLaterVersionsAreRefusedByName(t *testing.T) {
 	c.rerun("store-1").fails("identity.2.", "knows only format 1")
 
 	c.kill("master-1")
-	const label = `{"Format":3,"Owner":"master master-1"}`
+	const label = `{"Format":4,"Owner":"master master-1"}`
 	must(t, os.WriteFile(filepath.Join(c.node("master-1").Dir, "LABEL"), fmt.Appendf(nil, "%s\n%08x\n", label, crc32.ChecksumIEEE([]byte(label))), 0o600))
-	c.rerun("master-1").fails("format 3", "knows only those up to 2")
+	c.rerun("master-1").fails("format 4", "knows only those up to 3")
 }

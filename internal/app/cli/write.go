@@ -125,11 +125,8 @@ func (a *app) deleteCommand() *cobra.Command {
 		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
 			if !*force {
-				// A server that has yet to be upgraded wants the right to read for this. By then the table was found unprotected.
 				_, err := unlessProtected(c, false).Table(args[0]).CheckAndMutate(ctx, key, tern.Filter{}, deletes, deletes)
-				if !errors.Is(err, tern.ErrDenied) {
-					return out.done(err, "Deleted.")
-				}
+				return out.done(err, "Deleted.")
 			}
 			return out.done(c.Table(args[0]).Apply(ctx, key, deletes...), "Deleted.")
 		}, errors.Join(keyErr, err)

@@ -113,7 +113,7 @@ func (m *masterNode) anotherLeads(ctx context.Context, reg *registry.Registry) b
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second) // A leader publishes the time four times meanwhile.
 	defer cancel()
 	leaders, err := reg.MirrorLeader(ctx)
-	if err != nil || !slices.ContainsFunc(leaders.All(), func(l registry.Leader) bool { return l.Name != m.Name && l.Version >= registry.Oldest }) {
+	if err != nil || !slices.ContainsFunc(leaders.All(), func(l registry.Leader) bool { return l.Name != m.Name && l.Version == registry.Latest }) {
 		return false
 	}
 	first, err := reg.Watermark(ctx)

@@ -22,7 +22,7 @@ import (
 	"github.com/terntables/tern/internal/rpc"
 )
 
-// No node from before registry.Oldest works beside this one: packages rpc, etcd and registry each refuse it. This file is for
+// No node of an earlier cluster version works beside this one: packages rpc, etcd and registry each refuse it. This file is for
 // the person who upgrades one node at a time all the same. A master waits while it can reach a node of the earlier version, and
 // a storage node until a master has raised the cluster's version. Neither changes its folder meanwhile, so the earlier
 // program can have it back. A node that is frozen or cut off is not waited for, and meets the refusals when it returns.
@@ -64,6 +64,7 @@ func upgradeUnless(f *datadir.Folder, objection error) error {
 }
 
 // upgradeOutsideEtcd returns nil if the master may raise the version of the cluster there, or need not.
+// That etcd has run on, so every lease in it is that of an earlier node which may still be acting.
 func (m *masterNode) upgradeOutsideEtcd(ctx context.Context, store kv.Store) error {
 	records := registry.New(store)
 	if err := m.awaitJoinable(ctx, records); !errors.Is(err, registry.ErrEarlierVersion) {
@@ -73,7 +74,11 @@ func (m *masterNode) upgradeOutsideEtcd(ctx context.Context, store kv.Store) err
 	if err := backoff.Insist(ctx, func() (err error) { nodes, err = records.RunningNodes(ctx); return err }); err != nil {
 		return err
 	}
-	return stillRunning(m.earlierAmong(ctx, nodes))
+	earlier := map[string]string{}
+	for _, n := range nodes {
+		earlier[n.Name] = n.Addr
+	}
+	return stillRunning(earlier)
 }
 
 // upgradeStore readies the folder of a storage node.

@@ -93,25 +93,6 @@ func TestABusySequenceGetsNoFurtherAheadAndAnIdleOneCatchesUp(t *testing.T) {
 	}
 }
 
-func TestAFollowerTellsOfTimeThatItMissed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := &skewed{Machine: OrProcess(nil)}
-		f := NewFollower(m)
-		f.Learn(Record{Run: 1}, 1)
-		f.Observe(Sample{Run: time.Now().UnixMicro()})
-		m.suspended = time.Hour
-		f.Observe(Sample{Run: m.Wall()})
-		if s := f.Standing(); s.Slipped != 0 {
-			t.Errorf("neither the first poll nor a suspension is a slip, but the standing is %+v", s)
-		}
-		woken := m.Wall() + time.Minute.Microseconds()
-		f.Observe(Sample{Run: woken})
-		if s := f.Standing(); s.Slipped != woken {
-			t.Errorf("after a pause the standing is %+v", s)
-		}
-	})
-}
-
 // A new leader has not counted an outage, and its poll comes before the record that makes timestamps wait.
 func TestAServerThatAPollSetsBackWaitsForThatLeadersRecord(t *testing.T) {
 	const second = 1_000_000

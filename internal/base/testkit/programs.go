@@ -15,15 +15,8 @@ import (
 	"testing"
 )
 
-// EarlierCommits wrote the stored data that this program must open: the first at cluster version 1, and the others at 2.
-var EarlierCommits = []string{"54a231f", "7b6468c", "82e4e8d6"}
-
-// Clusters of these commits must roll to this program one node at a time.
-const (
-	Version3Commit = "7329fbd1"
-	Version4Commit = "0b853633"
-	Version5Commit = "57eaad95"
-)
+// EarlierCommits wrote the stored data that this program must open, at cluster versions 1 to 6.
+var EarlierCommits = []string{"54a231f", "82e4e8d6", "7329fbd1", "0b853633", "57eaad95", "5206ee07"}
 
 // programDir holds what Program has built.
 var programDir string

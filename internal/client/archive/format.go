@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	format       = 1
+	// format is written. Format 1 is read too: its programs would pass over manifest.Offsets.
+	format = 2
 	manifestName = "manifest"
 	// A piece is one answer of a server, unless a long row takes it past maxPieceBytes.
 	maxPieceBytes = 2 * wire.BackupReadBytes
@@ -114,8 +115,8 @@ func unseal(name string, data []byte, record any) error {
 	var version int
 	var checksum string
 	switch _, err := fmt.Sscanf(string(head), "tern-backup %d %s", &version, &checksum); {
-	case err == nil && version != format:
-		return errs.New(errs.Precondition, "the copy has format %d, and this program knows only %d: run the version that made it", version, format)
+	case err == nil && (version < 1 || version > format):
+		return errs.New(errs.Precondition, "the copy has format %d, and this program knows only those up to %d: run the version that made it", version, format)
 	case err != nil || checksum != sum(text):
 		return damaged(name, "does not match its checksum")
 	}

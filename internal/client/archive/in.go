@@ -69,7 +69,7 @@ func (j *Job) In(ctx context.Context, c *client.Client, table string, keepRules 
 			return errs.New(errs.Exists, "table %q already exists: drop it first, or choose another name", table)
 		}
 	}
-	if err == nil && keepRules && !a.hasRules(found) { // An older master has restored it, or a run without the rules.
+	if err == nil && keepRules && !a.hasRules(found) { // A run without the rules has restored it.
 		if found.Protected {
 			return errs.New(errs.Precondition,
 				"table %q is in, and has been protected since, so it was not given rules that may expire its cells: finish the job without them", table)
@@ -164,7 +164,7 @@ func (a *arrival) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Half, so that an older master can still give the table its rules once the draft has split.
+	// Half, so that a later run can still give the table its rules once the draft has split.
 	mostCuts := min(wire.MaxCuts, wire.MaxDefinitionBytes/2/len(codec.Marshal(a.Families)))
 	for _, request := range []*wire.CreateTableRequest{
 		{Name: a.draft, Families: a.changes(schema.Create), Cuts: wire.Cuts{}.Append(fewEnough(a.Cuts, mostCuts, maxCutBytes)...), NoBloomFilters: a.NoBloomFilters},

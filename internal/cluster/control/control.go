@@ -85,9 +85,8 @@ const LongestHold = 2 * time.Second
 // PollRequest is what the master tells every server.
 type PollRequest struct {
 	Settings wire.Settings
-	MeanLoad float64          // Of all servers, as in balance.Weight.
-	Time     clock.Sample     `cbor:",omitzero"`  // The cluster time.
-	Version  registry.Version `cbor:",omitempty"` // The cluster's.
+	MeanLoad float64      // Of all servers, as in balance.Weight.
+	Time     clock.Sample `cbor:",omitzero"` // The cluster time.
 	// Hold is how long to wait before answering. So a call is always open, and the
 	// master hears of a crash at once, however seldom it wants a report.
 	Hold time.Duration
@@ -103,11 +102,10 @@ type PollRequest struct {
 // Report has a size that does not depend on the number of tablets.
 type Report struct {
 	Load    wire.Load
-	Elapsed time.Duration // For the After of the next poll's Time.
-	Leaving bool          // It wants to be relieved of its tablets, and takes no more.
-	Notes   []string      // What a person should know.
-	// Time is zero from a server of cluster version 3.
-	Time clock.Standing `cbor:",omitzero"`
+	Elapsed time.Duration  // For the After of the next poll's Time.
+	Leaving bool           // It wants to be relieved of its tablets, and takes no more.
+	Notes   []string       // What a person should know.
+	Time    clock.Standing `cbor:",omitzero"`
 	// Releases counts the orders that left tablets with no owner. They may have come from a master that no longer leads.
 	Releases uint64 `cbor:",omitempty"`
 	// MissedStores has the addresses of running storage nodes that the server needs, and of which none answers: those of a
@@ -132,7 +130,7 @@ type Offer struct {
 type OpenRequest struct {
 	Tables []schema.Table // The definitions for Rows.
 	Rows   []catalog.Row
-	// Outlines, from cluster version 4 on, may take the place of Rows. The server then reads those from the catalog.
+	// Outlines may take the place of Rows. The server then reads those from the catalog.
 	Outlines []catalog.Outline `cbor:",omitempty"`
 	// Plan is nil if there is nothing to replay. Otherwise all of Rows point to
 	// the plan's log, and are its assignments to WorkerIndex.

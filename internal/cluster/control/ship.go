@@ -8,7 +8,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// Ship has a server add to the off-site copy those of its tablets that it has not yet added in this round. It is of cluster version 4.
+// Ship has a server add to the off-site copy those of its tablets that it has not yet added in this round.
 // Until some time after the last such call, the server also uploads its new files and log in the background.
 const Ship = rpc.Method[For[ShipRequest], ShipReply]("control.ship")
 

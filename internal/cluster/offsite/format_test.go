@@ -22,9 +22,13 @@ import (
 func between(start, end string) keys.Range { return keys.Range{Start: []byte(start), End: []byte(end)} }
 
 func goldenOpens[T Point | Part](t *testing.T, name string, want *T) {
-	stored := testkit.Golden(t, "testdata/"+name, Encode(want))
-	if got, err := Decode[T](stored); err != nil || !reflect.DeepEqual(got, want) {
-		t.Errorf("the golden %s is %+v, and not %+v: %v", name, got, want, err)
+	stored := testkit.Golden(t, "testdata/"+name+"-2", Encode(want))
+	ofVersion6, err := os.ReadFile("testdata/" + name)
+	testkit.Check(t, err)
+	for _, object := range [][]byte{stored, ofVersion6} {
+		if got, err := Decode[T](object); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("the golden %s of format %d is %+v, and not %+v: %v", name, object[len(magic)-1], got, want, err)
+		}
 	}
 	for i := range stored {
 		damaged := slices.Clone(stored)

@@ -15,7 +15,7 @@ import (
 type Usage struct {
 	Tokens map[string]Demand   `cbor:",omitempty"` // By identity, those with limits that it has seen lately.
 	Tables map[ids.Table]int64 `cbor:",omitempty"` // The bytes in its files of those in Ruling.Tables.
-	// Holdings says more of the same tables. Nodes of cluster version 5 neither send nor read it.
+	// Holdings says more of the same tables.
 	Holdings map[ids.Table]Holding `cbor:",omitempty"`
 	// Ruled has the Bytes of each table in the server's ruling, for a new leader.
 	Ruled map[ids.Table]int64 `cbor:",omitempty"`

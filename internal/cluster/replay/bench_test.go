@@ -90,7 +90,7 @@ func benchmarkRecovery(b *testing.B, shape blocktest.Shape, readings uint64) {
 			for _, cursor := range byTablet[i].Layers() {
 				layers = append(layers, mergeiter.Layer{Cursor: cursor, Versions: true})
 			}
-			_, err = sstable.NewResident(mergeiter.New(b.Context(), layers, mergeiter.Options{KeepDeletes: true}), sstable.Layout{}, block.Newest)
+			_, err = sstable.NewResident(mergeiter.New(b.Context(), layers, mergeiter.Options{KeepDeletes: true}), sstable.Layout{})
 		}
 		return err
 	})

@@ -2,8 +2,6 @@ package memtable
 
 import (
 	"sync/atomic"
-
-	"github.com/terntables/tern/internal/model/block"
 )
 
 // Size measures memtables in two ways.
@@ -33,9 +31,6 @@ type Budget struct {
 	// PackBytes, unless it is zero, makes a memtable pack whenever its unpacked cells take
 	// that much, whether or not it pays. Fault tests write too little to reach the usual size.
 	PackBytes int64
-	// Blocks, unless it is nil, returns the latest format of blocks that every node can read. It never falls.
-	// A flush copies the blocks of packed runs to a file.
-	Blocks func() block.Version
 
 	memory, written atomic.Int64
 	memtables       atomic.Int64 // Those not yet released.
@@ -53,14 +48,6 @@ const (
 
 // Size returns the sum over the memtables that have not been released.
 func (b *Budget) Size() Size { return Size{b.memory.Load(), b.written.Load()} }
-
-// BlockVersion returns the latest format of blocks that may be written.
-func (b *Budget) BlockVersion() block.Version {
-	if b.Blocks == nil {
-		return block.Version1
-	}
-	return b.Blocks()
-}
 
 func (b *Budget) add(s Size) {
 	if s.Memory != 0 {

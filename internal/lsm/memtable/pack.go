@@ -100,7 +100,7 @@ func (m *Memtable) Pack(ctx context.Context, fine bool) error {
 
 func (m *Memtable) writeRun(ctx context.Context, layers []mergeiter.Layer, layout sstable.Layout) (*sstable.Resident, error) {
 	cells := mergeiter.New(ctx, layers, mergeiter.Options{Rules: versionLimits(m.families), KeepDeletes: true})
-	return sstable.NewResident(cells, layout, m.budget.BlockVersion())
+	return sstable.NewResident(cells, layout)
 }
 
 // runsFrom returns copies of the runs, with only the entries of the cells from an address on.

@@ -50,13 +50,13 @@ const maxPooledSectionBytes = 4 << 20
 
 // NewResident makes a section of the cells of a cursor, and closes the cursor. It
 // returns nil if there were no cells.
-func NewResident(cells block.Cursor, layout Layout, blocks block.Version) (*Resident, error) {
+func NewResident(cells block.Cursor, layout Layout) (*Resident, error) {
 	defer cells.Close()
 	r := &Resident{Layout: layout}
 	section := sectionBuffers.Get().(*bytes.Buffer)
 	section.Reset()
 	w := newWriter(section)
-	w.Merging, w.Fine, w.fast, w.Blocks = true, layout.Fine, layout.Fast, blocks
+	w.Merging, w.Fine, w.fast, w.Blocks = true, layout.Fine, layout.Fast, block.Newest
 	w.stats.skip = math.MaxInt // Only compaction has a use for samples.
 	w.noTails = true
 	if err := w.AddAll(cells); err != nil {

@@ -25,7 +25,7 @@ func (w *wholeBlock) Next() (block.Span, error) {
 
 func TestAResidentsTailsExcludeLaterTimesAndNoRow(t *testing.T) {
 	cells := blocktest.Sort(blocktest.Shape(blocktest.Fleet).Rows(20, 0, 300))
-	r, err := NewResident(&wholeBlock{blocktest.Block(cells)}, Layout{}, block.Newest)
+	r, err := NewResident(&wholeBlock{blocktest.Block(cells)}, Layout{})
 	testkit.Check(t, err)
 	onFrom := func(row []byte) keys.Range { return keys.Range{Start: row, End: keys.Prefix(row[:8]).End} }
 	later := onFrom(blocktest.Fleet(7, 302)[0].Row)

@@ -16,6 +16,6 @@ func (c Contents) OffsiteBytes() (total int64) {
 // StoppedAt returns an Env that writes as e does, and whose horizon stands still. It is for a tablet that takes no writes.
 func (e *Env) StoppedAt(horizon int64) *Env {
 	stopped := NewEnv(e.cache, func() int64 { return horizon })
-	stopped.Fine, stopped.Memtables.Blocks = e.Fine, e.Memtables.Blocks
+	stopped.Fine = e.Fine
 	return stopped
 }

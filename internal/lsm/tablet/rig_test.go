@@ -32,7 +32,7 @@ type rig struct {
 func newRig(t testing.TB, cacheBytes int64) *rig {
 	r := &rig{TB: t}
 	r.env = NewEnv(sstable.NewCache(r, cacheBytes), r.horizon.Load)
-	r.env.gapCells, r.env.Memtables.Blocks = 1, func() block.Version { return block.Newest }
+	r.env.gapCells = 1
 	return r
 }
 

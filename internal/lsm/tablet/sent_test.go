@@ -49,9 +49,6 @@ func (r *rig) answer(v *View, request *wire.ReadRequest) (s sent) {
 				s.named++
 			} else {
 				r.check(b.Decode(bytes.Clone(part.Block)))
-				if b.Version() > max(request.Blocks, block.Version1) {
-					r.Fatal("a block has a format that the caller does not know")
-				}
 				s.all = appendClones(s.all, block.Span{Block: b, To: b.Len()})
 			}
 			if part.From > part.To && request.Keeps == 0 {
@@ -133,7 +130,7 @@ func (h *history) compareSent(v *View, m model, set keys.Set) sent {
 		return sent{}
 	}
 	request := &wire.ReadRequest{Ranges: set, Reverse: h.IntN(3) == 0, Limit: pick(h, 0, 0, 1, h.Int64N(300))}
-	request.Keeps, request.Blocks = pick(h, 0, 2, wire.MaxKeeps, wire.MaxKeeps), pick(h, 0, block.Newest, block.Newest, block.Newest)
+	request.Keeps = pick(h, 0, 2, wire.MaxKeeps, wire.MaxKeeps)
 	if h.IntN(2) == 0 {
 		request.Filter = new(h.filter(0))
 	}

@@ -118,7 +118,7 @@ func TestTheBlocksOfAWideRowInSeveralLayersAreSentAsStored(t *testing.T) {
 	}
 	v := tablet.View(Latest)
 	defer v.Close()
-	s := r.answer(v, &wire.ReadRequest{Ranges: everything, Keeps: wire.MaxKeeps, Blocks: block.Newest, Filter: &filter.Tree{Op: filter.TimeRange, Until: versions}})
+	s := r.answer(v, &wire.ReadRequest{Ranges: everything, Keeps: wire.MaxKeeps, Filter: &filter.Tree{Op: filter.TimeRange, Until: versions}})
 	if len(s.answer) != 2*versions || s.named != versions/500 {
 		t.Errorf("got %d cells, and %d parts that named an earlier block", len(s.answer), s.named)
 	}

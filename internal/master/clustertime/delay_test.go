@@ -29,7 +29,6 @@ type link struct {
 func newLink() *link {
 	l := &link{machine: clock.OrProcess(nil)}
 	l.server, l.judge = clock.NewFollower(l.machine), resume(clock.Record{}, registry.Time{}, l.own())
-	l.adopt(registry.Latest, l.published)
 	l.talk(5*time.Second, func() {})
 	return l
 }

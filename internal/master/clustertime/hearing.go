@@ -20,6 +20,8 @@ import (
 const (
 	// machineWait is how long a fenced server may take to start again, and so to let its machine be read.
 	machineWait = 15 * second
+	// tolerance is how far a server may be behind and still vouch.
+	tolerance = int64(clock.MinPause / time.Microsecond)
 	// covered is how far a server may have been behind with no step. Timestamps are rounded down to the millisecond.
 	covered = int64((clock.Margin - time.Millisecond) / time.Microsecond)
 )
@@ -57,7 +59,6 @@ func (j *judge) hear(round round, first, waited bool) {
 		}
 		j.allowForPause(heard, wrote)
 		delete(j.heard, id)
-		delete(j.slips, id)
 		delete(j.paces, id)
 		delete(j.doubts, id)
 	}
@@ -74,9 +75,7 @@ func (j *judge) expect(servers []ids.Incarnation, since int64) {
 
 // allowForPause is for a server that vouched up to one run count, and may have been paused from then until it wrote at another.
 func (j *judge) allowForPause(heard, wrote int64) {
-	if !j.vouching && wrote > heard+maxOffset {
-		j.silenceAt = j.run
-	} else if wrote > heard+covered {
+	if wrote > heard+covered {
 		j.noteLapse(clock.Lapse{From: heard - covered, To: wrote, By: wrote - heard - covered})
 	}
 }
@@ -85,28 +84,20 @@ func (j *judge) noteLapse(l clock.Lapse) {
 	if l.From < j.began && !j.published.Covers(l) {
 		l.From = min(l.From, j.inherited)
 	}
-	if j.strict && l.To <= j.run && !slices.Contains(j.lapses, l) {
+	if l.To <= j.run && !slices.Contains(j.lapses, l) {
 		j.lapses = append(j.lapses, l)
 	}
-}
-
-// tolerance is how far a server may be behind and still vouch. A slow poll sets one from before cluster version 5 back.
-func (j *judge) tolerance() int64 {
-	if j.vouching {
-		return clock.MinPause.Microseconds()
-	}
-	return maxOffset
 }
 
 // vouch takes a server's run count from between two of the leader's, unless it is too far from them.
 // If it is ahead, the leader may have been paused, together with a server that agrees with it.
 func (j *judge) vouch(id ids.Incarnation, its clock.Standing, asked, answered int64) bool {
 	run := its.Vouched()
-	if run < asked-j.tolerance() || j.vouching && run > answered+j.tolerance() {
+	if run < asked-tolerance || run > answered+tolerance {
 		return false
 	}
 	if until := min(run, asked); until > j.heard[id] {
-		if j.vouching && !j.allowForDelay(id, its, answered) {
+		if !j.allowForDelay(id, its, answered) {
 			return false
 		}
 		j.heard[id] = until
@@ -146,7 +137,7 @@ func (j *judge) hearServers(readings []reading) {
 		if _, awaited := j.heard[r.incarnation]; !awaited {
 			continue
 		}
-		j.noteSlip(r.incarnation, r.Server)
+		j.noteSlip(r.Server)
 		if r.Server.Published >= lastMove && j.vouchIn(r, r.incarnation, r.Server) {
 			j.paces[r.incarnation] = pace{boot: r.boot(), lead: r.Server.Vouched() - r.Uptime.Elapsed.Microseconds()}
 		}
@@ -161,10 +152,7 @@ func (j *judge) hearServers(readings []reading) {
 	}
 }
 
-func (j *judge) noteSlip(id ids.Incarnation, its clock.Standing) {
-	if !j.vouching && its.Slipped > max(j.slips[id], j.published.Heard) {
-		j.slips[id], j.silenceAt = its.Slipped, j.run
-	}
+func (j *judge) noteSlip(its clock.Standing) {
 	if its.Lapse != nil {
 		j.noteLapse(*its.Lapse)
 	}
@@ -189,7 +177,7 @@ func (j *judge) admit(id ids.Incarnation, its clock.Standing) bool {
 	if _, awaited := j.heard[id]; !awaited || j.Gap || j.offset != j.published.Offset() {
 		return false
 	}
-	j.noteSlip(id, its)
+	j.noteSlip(its)
 	return its.Published >= j.published.Last(clock.Move)
 }
 

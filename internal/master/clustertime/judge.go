@@ -61,14 +61,11 @@ type judge struct {
 	checked   int64 // That at which they began. This leader may have been paused since, together with a server.
 	lead      int64 // The run count less the uptime, after them.
 
-	// heard is clock.Record.Heard for each server that is not fenced, and slips its last clock.Standing.Slipped.
-	heard, slips map[ids.Incarnation]int64
-	paces        map[ids.Incarnation]pace
-	doubts       map[ids.Incarnation]doubt
-	fencing      int64 // The run count at which a server was last about to be fenced.
-	strict       bool  // The cluster's version allows clock.Record.StrictFrom.
-	vouching     bool  // It allows clock.Record.VouchedFrom. Until then only a clock.Silence holds expiry through a long pause.
-	safeguards   bool  // It allows clock.Step.Dropped, and every leader keeps registry.Paces current.
+	// heard is clock.Record.Heard for each server that is not fenced.
+	heard   map[ids.Incarnation]int64
+	paces   map[ids.Incarnation]pace
+	doubts  map[ids.Incarnation]doubt
+	fencing int64 // The run count at which a server was last about to be fenced.
 	// The next record gets a step of these kinds, unless it has one at this run count or later.
 	silenceAt, expireAt int64
 	lapses              []clock.Lapse // It gets a clock.Pause for those that it does not cover.
@@ -77,8 +74,7 @@ type judge struct {
 // resume returns a judge that goes on from what was last published. The wall clock counts only in a new cluster.
 func resume(last clock.Record, t registry.Time, own reading) *judge {
 	j := &judge{Time: t, published: last, run: last.Run, uptime: own.Uptime.Elapsed.Microseconds()}
-	j.adopt(registry.Oldest, last)
-	j.heard, j.slips, j.paces = map[ids.Incarnation]int64{}, map[ids.Incarnation]int64{}, map[ids.Incarnation]pace{}
+	j.heard, j.paces = map[ids.Incarnation]int64{}, map[ids.Incarnation]pace{}
 	j.doubts, j.inherited = map[ids.Incarnation]doubt{}, last.Heard
 	j.lapses, j.Left, j.Lapses = t.Lapses, false, nil
 	for _, id := range t.Silent {
@@ -94,17 +90,10 @@ func resume(last clock.Record, t registry.Time, own reading) *judge {
 	j.offset = last.Offset() + t.OldLead
 	if last.Run == 0 {
 		j.run, j.published.Heard, j.inherited = own.Wall, own.Wall, own.Wall
-	} else if !j.vouching && last.Run-last.Heard > maxSilence { // The last leader may have fenced the silent server, and not lived to record that.
+	} else if last.VouchedFrom == 0 && last.Run-last.Heard > maxSilence { // A leader before cluster version 5 may have fenced the silent server, and not lived to record that.
 		j.silenceAt = last.Run + 1
 	}
 	return j
-}
-
-// adopt takes the rules of the cluster's version, or of its last record if those are later.
-func (j *judge) adopt(version registry.Version, last clock.Record) {
-	j.strict = version >= registry.Journals || last.StrictFrom != 0
-	j.vouching = version >= registry.Vouching || last.VouchedFrom != 0
-	j.safeguards = version >= registry.Safeguards
 }
 
 func (j *judge) now() int64 { return j.run + j.offset }
@@ -192,10 +181,8 @@ func (j *judge) catchUp(readings []reading, v votes, first, waited bool) (witnes
 					delete(j.paces, r.incarnation)
 				}
 			}
-		case j.vouching:
-			j.allowForOwnPause(gain)
 		default:
-			j.silenceAt = j.run
+			j.allowForOwnPause(gain)
 		}
 	}
 	return slices.ContainsFunc(readings, func(r reading) bool { return j.witnessedBy(r) != 0 })
@@ -204,7 +191,7 @@ func (j *judge) catchUp(readings []reading, v votes, first, waited bool) (witnes
 // countCandidacy makes the run count include the time for which this master has waited to lead, and returns that time.
 // It is zero if servers have vouched to another leader meanwhile, whose count may have lacked it.
 func (j *judge) countCandidacy(v votes) (stood int64) {
-	if !j.vouching || !j.sighting.Holds(j.published) {
+	if !j.sighting.Holds(j.published) {
 		return 0
 	}
 	stood = time.Since(j.sighting.At).Microseconds()
@@ -262,7 +249,7 @@ func (j *judge) recordWitnesses(readings []reading, paused int64) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(j.heard)) { // A server that has died stays until it is fenced.
 		p := j.paces[id]
-		if lead, listed := next[p.boot]; listed && p.lead >= lead-j.tolerance() {
+		if lead, listed := next[p.boot]; listed && p.lead >= lead-tolerance {
 			servers[p.boot] = append(servers[p.boot], id)
 		}
 	}
@@ -326,18 +313,12 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 	old = j.published
 	if gain := old.Run + 1 - j.run; gain > 0 { // That much of a move forward is explained after all.
 		j.run, j.offset = j.run+gain, max(j.offset-gain, min(j.offset, old.Offset()))
-		if old.Term == j.began && gain > j.tolerance() {
+		if old.Term == j.began && gain > tolerance {
 			j.allowForOwnPause(gain)
 		}
 	}
-	next := clock.Record{Run: j.run, Heard: min(j.run, maxHeard), Term: j.began, WaitUntil: j.waitUntil, History: old.History}
-	next.StrictFrom, next.VouchedFrom = old.StrictFrom, old.VouchedFrom
-	if j.strict && next.StrictFrom == 0 {
-		next.StrictFrom = next.Run
-	}
-	if j.vouching {
-		next.VouchedFrom, next.Heard = cmp.Or(next.VouchedFrom, next.Run), min(next.Heard, j.checked)
-	}
+	next := clock.Record{Run: j.run, Heard: min(j.run, maxHeard, j.checked), Term: j.began, WaitUntil: j.waitUntil, History: old.History}
+	next.StrictFrom, next.VouchedFrom = cmp.Or(old.StrictFrom, next.Run), cmp.Or(old.VouchedFrom, next.Run)
 	for _, heard := range j.heard {
 		next.Heard = min(next.Heard, heard)
 	}
@@ -355,16 +336,11 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 		add(clock.Silence, old.Offset())
 	}
 	if j.lapses = slices.DeleteFunc(j.lapses, old.Covers); next.AddPause(j.lapses, old) {
-		if pause := &next.Steps[len(next.Steps)-1]; !j.vouching {
-			pause.Until, pause.After = 0, 0
-		} else if j.safeguards {
-			next.Fold()
-		}
+		next.Fold()
 	}
 	if j.offset != old.Offset() {
-		if add(clock.Move, j.offset); j.safeguards {
-			next.FoldMoves(old)
-		}
+		add(clock.Move, j.offset)
+		next.FoldMoves(old)
 	} else {
 		next.AddKnown(old)
 	}
@@ -377,7 +353,7 @@ func (j *judge) next(old clock.Record, maxHeard int64) clock.Record {
 
 // routine reports whether a record differs from the one before only in ways that a server may publish.
 func (j *judge) routine(old, next clock.Record) bool {
-	return j.safeguards && old.VouchedFrom != 0 && next.Term == old.Term && next.WaitUntil == old.WaitUntil &&
+	return old.VouchedFrom != 0 && next.Term == old.Term && next.WaitUntil == old.WaitUntil &&
 		next.Offset() == old.Offset() && next.Last(clock.Expire) == old.Last(clock.Expire) && next.Last(clock.Silence) == old.Last(clock.Silence)
 }
 

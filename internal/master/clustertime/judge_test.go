@@ -206,7 +206,6 @@ func TestADeathDelaysCellsByTheTimeFromTheLastWordToTheLastWrite(t *testing.T) {
 	const age = time.Minute
 	for _, unheard := range []time.Duration{0, 240 * time.Millisecond, 260 * time.Millisecond, 1800 * time.Millisecond, 10 * time.Second} {
 		r := newRig(3)
-		r.adopt(registry.Vouching, r.published)
 		r.pass(2)
 		stamp := r.run
 		r.truth, r.uptime = r.truth+unheard.Microseconds(), r.uptime+unheard
@@ -225,26 +224,10 @@ func TestADeathDelaysCellsByTheTimeFromTheLastWordToTheLastWrite(t *testing.T) {
 	}
 }
 
-// A server of cluster version 4 tells of a long pause only by a slip, and holds expiry through it only for a silence.
-func TestALongPauseIsASilenceInVersion4(t *testing.T) {
-	r := newRig(3)
-	r.adopt(registry.Journals, r.published)
-	r.pass(2)
-	stamp := r.run
-	r.silent = true
-	r.pass(100)
-	r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run, Slipped: r.run})
-	r.silent = false
-	if r.pass(2); r.published.VouchedFrom != 0 || r.published.Last(clock.Silence) == 0 || r.published.Cutoff(time.Minute) > stamp {
-		t.Errorf("2 s after a write at %d the record is %+v", stamp, r.published)
-	}
-}
-
 // The clocks have been set after a short pause of all, and the power fails before the time has followed them.
 func TestAPauseJustBeforeAnOutageShortensNoLife(t *testing.T) {
 	const pause, age = 850_000, time.Minute
 	r := newRig(3)
-	r.adopt(registry.Vouching, r.published)
 	r.pass(5)
 	stamp := r.now()
 	r.truth += pause
@@ -264,7 +247,6 @@ func TestAPauseJustBeforeAnOutageShortensNoLife(t *testing.T) {
 func TestALeaderThatCatchesUpShortensNoLife(t *testing.T) {
 	const pause, age = 5 * time.Second, 4 * time.Second
 	r := newRig(3)
-	r.adopt(registry.Vouching, r.published)
 	r.pass(10)
 	stamp := r.run
 	r.truth, r.uptime = r.truth+second, r.uptime+time.Second
@@ -284,7 +266,6 @@ func TestALeaderThatCatchesUpShortensNoLife(t *testing.T) {
 func TestAServerThatIsAheadOfAPausedLeaderShortensNoLife(t *testing.T) {
 	const pause, age = 3 * second, 2 * time.Second
 	r := newRig(3)
-	r.adopt(registry.Vouching, r.published)
 	r.pass(10)
 	stamp := r.run
 	r.uptime += 500 * time.Millisecond
@@ -375,7 +356,6 @@ func TestTheWaitForAMoveForwardOutlastsAFailoverButNotAnotherMove(t *testing.T) 
 func TestBugAFailoverForgetsThePaceOfASilentServer(t *testing.T) {
 	for _, pause := range []int64{0, 5 * second} {
 		r := newRig(3)
-		r.adopt(registry.Latest, r.published)
 		r.pass(2)
 		r.paces[1] = pace{boot: r.paces[1].boot, lead: r.paces[1].lead - pause} // As if its uptime stood still.
 		r.silent = true

@@ -27,7 +27,7 @@ func (j *judge) changedPaces(published registry.Paces) registry.Paces {
 		}
 	}
 	same := func(a, b registry.Pace) bool { return a.Boot == b.Boot && abs(a.Lead-b.Lead) <= paceSlack }
-	if !j.safeguards || published != nil && maps.EqualFunc(paces, published, same) {
+	if published != nil && maps.EqualFunc(paces, published, same) {
 		return nil
 	}
 	return paces

@@ -39,7 +39,6 @@ type Term struct {
 	Time     ClusterTime                   // Set before any part that uses it is started.
 	Settings atomic.Pointer[wire.Settings] // Never nil.
 	Trouble  bgerror.Board
-	version  atomic.Int64
 
 	sync.WaitGroup // Has every goroutine of the term.
 }
@@ -56,12 +55,6 @@ type ClusterTime interface {
 	// PublishSilences returns once the records say which servers were unheard at the call.
 	PublishSilences(context.Context) error
 }
-
-// Version returns the cluster's version. A format that came with a later one must not be written.
-func (t *Term) Version() registry.Version { return registry.Version(t.version.Load()) }
-
-// SetVersion takes a version that etcd has.
-func (t *Term) SetVersion(v registry.Version) { t.version.Store(int64(v)) }
 
 // Repeat runs a periodic task for the rest of the term, with pauses between.
 func (t *Term) Repeat(what string, pause time.Duration, chore func(context.Context) error) {

@@ -178,9 +178,6 @@ func (m *Manager) StartCopy(ctx context.Context, request *wire.StartOffsiteReque
 	if err := checkSettings(request.Settings); err != nil {
 		return nil, err
 	}
-	if m.Version() < registry.Journals {
-		return nil, errs.New(errs.Precondition, "an off-site copy needs cluster version %d: finish upgrading every node first", registry.Journals)
-	}
 	folder, err := m.folderUnder(ctx, strings.TrimRight(request.URL, "/"))
 	if err != nil {
 		return nil, err

@@ -157,7 +157,7 @@ func (sm *Manager) ReportEvery() time.Duration {
 // can only if there are no others.
 func (sm *Manager) Willing() []*Member {
 	able := slices.DeleteFunc(slices.Clone(sm.All()), func(m *Member) bool {
-		return !m.Answering() || m.Report().Leaving || sm.whyShunned(m) != "" || sm.tooOld(m)
+		return !m.Answering() || m.Report().Leaving || sm.whyShunned(m) != ""
 	})
 	for _, lastResort := range []func(*Member) bool{func(m *Member) bool { return sm.Draining(m.Name) }, sm.stalling} {
 		if slices.ContainsFunc(able, func(m *Member) bool { return !lastResort(m) }) {
@@ -165,11 +165,6 @@ func (sm *Manager) Willing() []*Member {
 		}
 	}
 	return able
-}
-
-// tooOld reports whether a server could not read all tablets. It was cut off when the cluster's version rose.
-func (sm *Manager) tooOld(m *Member) bool {
-	return max(m.Version, registry.FirstVersion) < sm.Version()
 }
 
 // Spare reports whether a member is being drained, and others can take its tablets.
@@ -213,10 +208,6 @@ func (sm *Manager) NoteTroubles(s *wire.Status) {
 		}
 		if sm.stalling(m) {
 			s.Need(m.Name + " keeps stalling, and gets no tablets until it has run steadily for a minute: check its machine for swapping or a lack of cores")
-			continue
-		}
-		if sm.tooOld(m) {
-			s.Need(fmt.Sprintf("%s is too old for the cluster's version %d, and gets no tablets: upgrade it", m.Name, sm.Version()))
 			continue
 		}
 		if via := m.Via(); via != nil && !m.Answering() {
@@ -307,7 +298,7 @@ func (sm *Manager) Poll(m *Member, hold time.Duration) error {
 	}
 	report, err := control.Poll.Call(ctx, sm.Pool, m.Addr, &control.For[control.PollRequest]{Incarnation: m.Incarnation, Request: control.PollRequest{
 		Settings: *sm.Settings.Load(), MeanLoad: float64(sm.MeanLoad.Load()), Hold: hold, MoreOffers: int(m.MoreOffers.Load()),
-		Time: now, Version: sm.Version(), Quotas: sm.quotas.Load(), Shunned: sm.whyShunned(m) != "",
+		Time: now, Quotas: sm.quotas.Load(), Shunned: sm.whyShunned(m) != "",
 	}})
 	if err != nil {
 		m.answering.Store(false)

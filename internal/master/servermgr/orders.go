@@ -17,7 +17,6 @@ import (
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/meta/catalog"
-	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -137,7 +136,7 @@ func (*Stopped) Error() string { return "the drop's time is up" }
 // It also passes over those that were altered since its Version, which the servers do check again.
 func (sm *Manager) OrderAll(ctx context.Context, table ids.Table, within keys.Range, order control.Order) (keys.Set, error) {
 	todo := keys.Set{within}
-	order.ByRange = order.Ticket != 0 && sm.Version() >= registry.Safeguards
+	order.ByRange = order.Ticket != 0
 	var overtaken []keys.Range
 	progressed, overdue := false, false
 	var attempts lead.Attempts
@@ -213,7 +212,7 @@ func (sm *Manager) rowsFor(ctx context.Context, table ids.Table, order control.O
 	rows, err := sm.Catalog.Rows(ctx, table, order.Range, catalog.Skip{Bodies: true})
 	if err == nil && order.Verb == control.DropRows {
 		// The order names these rows' epochs, so a later master's drop of the same rows will void it.
-		// This covers the drops that come without a ticket, and servers too old to keep one.
+		// This covers the drops that come without a ticket.
 		err = backoff.Insist(ctx, func() error { return sm.AsLeader.Confirm(ctx) })
 	}
 	return rows, err

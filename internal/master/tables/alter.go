@@ -12,7 +12,6 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
-	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -37,11 +36,6 @@ func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableReques
 	if err != nil { // That a family exists, say, is told only once it is so.
 		return nil, cmp.Or(t.awaitInForce(ctx, record), err)
 	}
-	if altered.Protected && !record.Protected {
-		if _, err := t.CanProtect(ctx, nil); err != nil {
-			return nil, err
-		}
-	}
 	if err := t.checkGrowth(ctx, record.Table, altered.Table); err != nil {
 		return nil, err
 	}
@@ -64,14 +58,6 @@ func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableReques
 		t.settleDue.Raise()
 	}
 	return &altered.Table, t.limitCompanions(ctx, request)
-}
-
-// CanProtect answers wire.CanProtect. A node from before registry.Safeguards does not look by which definition a drop was judged.
-func (t *Manager) CanProtect(context.Context, *wire.TableName) (*rpc.None, error) {
-	if t.Version() < registry.Safeguards {
-		return nil, errs.New(errs.Busy, "protecting a table needs cluster version %d, and this is at %d: upgrade every node first", registry.Safeguards, t.Version())
-	}
-	return nil, nil
 }
 
 // checkGrowth holds a table whose families grow to the limit of a new one.
@@ -102,7 +88,7 @@ func (t *Manager) altered(record registry.Table, request *wire.AlterTableRequest
 		record.TierAfter = *request.TierAfter
 	}
 	if request.MaxBytes != nil {
-		if err := t.CheckLimits(*request.MaxBytes); err != nil {
+		if err := lead.CheckLimits(*request.MaxBytes); err != nil {
 			return record, err
 		}
 		record.MaxBytes = *request.MaxBytes

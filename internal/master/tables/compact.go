@@ -23,9 +23,9 @@ import (
 // erasure is what is left to do after Compact has answered. The next leader does it again, unless it has ended.
 type erasure struct {
 	table       schema.Table
-	record      registry.Erasure // Is zero before registry.Safeguards.
-	compactions int64            // What Compactions returned from then on.
-	resumed     bool             // An earlier leader may have moved a cut, and the logs have not been expired since.
+	record      registry.Erasure
+	compactions int64 // What Compactions returned from then on.
+	resumed     bool  // An earlier leader may have moved a cut, and the logs have not been expired since.
 }
 
 // Compact has each tablet of a table merge its files into one.
@@ -36,7 +36,7 @@ func (t *Manager) Compact(ctx context.Context, request *wire.TableName) (*rpc.No
 	}
 	e := &erasure{compactions: t.compactions.Add(1)}
 	table, err := t.meant(ctx, request.Name, request.ID)
-	if err == nil && t.Version() >= registry.Safeguards {
+	if err == nil {
 		e.record, err = t.AsLeader.BeginErasure(ctx, table.ID)
 	}
 	if err == nil {
@@ -115,9 +115,7 @@ func (t *Manager) compactCatalog() {
 			case t.Ctx.Err() != nil:
 				return
 			case err == nil || t.dropped(e.table):
-				if e.record.Table != 0 {
-					t.purging.Store(id, e)
-				}
+				t.purging.Store(id, e)
 			case errs.KindOf(err).Final(): // Its record stays for the next leader.
 				t.Log.Warn("the catalog may keep deleted keys: run tern compact again", "table", id, "error", err)
 			default:

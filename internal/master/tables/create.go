@@ -38,7 +38,7 @@ func (t *Manager) CreateTable(ctx context.Context, request *wire.CreateTableRequ
 	}
 	table, err := define(request)
 	if err == nil {
-		err = t.CheckLimits(request.MaxBytes)
+		err = lead.CheckLimits(request.MaxBytes)
 	}
 	if err != nil {
 		return nil, err

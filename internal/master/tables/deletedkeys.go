@@ -9,7 +9,6 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/catalog"
-	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 )
@@ -17,9 +16,6 @@ import (
 // moveCutsOffDeletedRows sees that every tablet but the first begins at a prefix of a row that it has, so that no cut tells of a deleted row.
 // Only keys that have no rows change their tablet. It goes by the present state alone, so it also finishes what an earlier leader began.
 func (t *Manager) moveCutsOffDeletedRows(table schema.Table) (failure error) {
-	if t.Version() < registry.Safeguards {
-		return nil
-	}
 	listing, cancel := context.WithTimeout(t.Ctx, catalogTimeout)
 	defer cancel()
 	rows, err := t.Catalog.Rows(listing, table.ID, keys.Range{}, catalog.Skip{Bodies: true})

@@ -58,7 +58,7 @@ type ListRequest struct {
 type Skip struct {
 	Owners []ids.Incarnation // Sorted.
 	Schema uint64
-	// Bodies says that of the other rows only the outlines are wanted. A server of cluster version 3 sends only the heads.
+	// Bodies says that of the other rows only the outlines are wanted.
 	Bodies bool `cbor:",omitempty"`
 	// Damage says that the caller does not wait for rows of which no copy is sound. It gets errs.Corrupt.
 	Damage bool `cbor:"-"`

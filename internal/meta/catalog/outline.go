@@ -48,9 +48,7 @@ func (c *Client) Complete(ctx context.Context, outlines []Outline) ([]Row, error
 	}
 	err := parallel.Try(ctx, callsAtOnce, slices.Collect(maps.Values(byTablet)), func(ctx context.Context, some []wanted) error {
 		if some[0].outline.Table != ids.Catalog {
-			if err := c.getTogether(ctx, some); !errs.Is(err, errs.Unimplemented) { // A server of cluster version 3 has no Get.
-				return err
-			}
+			return c.getTogether(ctx, some)
 		}
 		return c.getEach(ctx, some)
 	})
@@ -76,7 +74,7 @@ type wanted struct {
 func (c *Client) getTogether(ctx context.Context, left []wanted) error {
 	slices.SortFunc(left, func(a, b wanted) int { return slices.Compare(a.key, b.key) })
 	hopeful := func(err error) bool {
-		return !errs.KindOf(err).Final() && !errs.Is(err, errs.Corrupt) && !errs.Is(err, errs.Unimplemented)
+		return !errs.KindOf(err).Final() && !errs.Is(err, errs.Corrupt)
 	}
 	for len(left) > 0 {
 		var request [][]byte

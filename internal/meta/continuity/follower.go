@@ -297,6 +297,8 @@ func (f *Follower) check(ctx context.Context, s followerState) followerState {
 		s.err = fmt.Errorf("%w, or a stray master answers, on which 'tern init' has not succeeded. %s", ErrStartAgain, masters.Objection)
 	case masters.FoundingRefused():
 		s.err = fmt.Errorf("the masters have no cluster, and 'tern init' was refused, since %s", masters.Objection)
+	case f.Tallies && masters.Joinable() != nil: // No master serves under an earlier version, and a proposal raises it.
+		s.err = cmp.Or(f.raw.ProposeAfter(ctx, masters, timeline.Restart), errOthersVoting)
 	case masters.State == timeline.Refused:
 		s.refused, s.err = &masters, fmt.Errorf("%w: %s", ErrRefused, masters.Objection)
 		if f.Tallies && s.followed.Current != 0 && time.Since(s.proposedAt) > ProposeAgainAfter {

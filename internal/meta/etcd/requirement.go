@@ -21,14 +21,14 @@ const (
 	VoterHeader            = "tern-voter"
 )
 
-// CallerHeader is in every call of this client, and in none of a node of cluster version 1 or 2.
-const CallerHeader = "tern-caller"
+// CallerHeader is in every call of this client, with CallerVersion, which is registry.Latest.
+const CallerHeader, CallerVersion = "tern-caller", "7"
 
 // Require implements kv.Requiring.
 func (c *Client) Require(r kv.Requirement) { c.required.Store(&r) }
 
 func (c *Client) withRequirement(ctx context.Context) context.Context {
-	ctx = metadata.AppendToOutgoingContext(ctx, CallerHeader, "3")
+	ctx = metadata.AppendToOutgoingContext(ctx, CallerHeader, CallerVersion)
 	r := c.required.Load()
 	if r == nil || kv.IsUnchecked(ctx) {
 		return ctx

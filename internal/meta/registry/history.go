@@ -169,7 +169,7 @@ func (r *Registry) supersedes(ctx context.Context, o Founding, old Identity) (bo
 }
 
 // Propose ends the current timeline and proposes another. A recovery also holds back all deletes.
-// A cluster of an earlier version is raised to Oldest.
+// A cluster of an earlier version is raised to Latest.
 // It fails with errs.NotServing until the cluster has been founded.
 func (r *Registry) Propose(ctx context.Context, cause timeline.Cause) error {
 	old, err := r.Identity(ctx)
@@ -200,8 +200,8 @@ func (r *Registry) ProposeAfter(ctx context.Context, old Identity, cause timelin
 	if cause != timeline.Restart {
 		also = append(also, put(keyspace.DeletesHeldKey, "the masters were recovered from one folder"))
 	}
-	if old.Version < Oldest { // In the same write: one of its own could make old records seem to reach a revision that they have lost.
-		also = append(also, put(keyspace.ClusterKey, cluster{ID: old.Cluster, Format: Oldest}), barEarlierMasters())
+	if old.Version < Latest { // In the same write: one of its own could make old records seem to reach a revision that they have lost.
+		also = append(also, put(keyspace.ClusterKey, cluster{ID: old.Cluster, Format: Latest}), barEarlierMasters())
 	}
 	return r.ReplaceHistory(ctx, old, old.Propose(timeline.NewID(), cause, int64(old.Tick)).Stamped(int64(old.Stamp), old.Quiet), also...)
 }
@@ -275,7 +275,7 @@ func (r *Registry) ProposeWithoutRecords(ctx context.Context, id string) error {
 		return r.ProposeAfter(ctx, old, timeline.AcceptedLoss)
 	}
 	next := timeline.History{Ordered: time.Now().Unix()}.Propose(timeline.NewID(), timeline.AcceptedLoss, 0)
-	return r.ReplaceHistory(ctx, old, next, put(keyspace.ClusterKey, cluster{ID: id, Format: Oldest}), put(keyspace.DeletesHeldKey, "the masters have no records"))
+	return r.ReplaceHistory(ctx, old, next, put(keyspace.ClusterKey, cluster{ID: id, Format: Latest}), put(keyspace.DeletesHeldKey, "the masters have no records"))
 }
 
 // PutVote fails with errs.Busy if the history has changed since on was read.

@@ -23,7 +23,7 @@ type Offsite struct {
 	Number uint64 `json:",omitzero"`
 	Token  uint64 `json:",omitzero"`
 	// Seen is the highest number that has been found in the folder and accounted for. A point above it is this cluster's only if
-	// its token is in Tried. Leaders from before Safeguards keep neither.
+	// its token is in Tried. Leaders from before cluster version 6 kept neither.
 	Seen  uint64   `json:",omitzero"`
 	Tried []uint64 `json:",omitzero"`
 	// Last is the latest point that is known to have been written.

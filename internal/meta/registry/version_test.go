@@ -13,7 +13,7 @@ import (
 
 // One write does both, so no kill comes between them, and old records gain no revision before their timeline has ended.
 func TestTheFirstTimelineRaisesTheVersionAndDeposesAnEarlierLeader(t *testing.T) {
-	for version := FirstVersion; version < Oldest; version++ {
+	for version := FirstVersion; version < Latest; version++ {
 		ctx, store := t.Context(), memkv.New()
 		r := New(store)
 		before := must(store.Txn(ctx, nil, put(keyspace.ClusterKey, cluster{ID: "x", Format: version}), put(keyspace.EarlierLeaderKey, Leader{Name: "earlier"})))
@@ -28,20 +28,6 @@ func TestTheFirstTimelineRaisesTheVersionAndDeposesAnEarlierLeader(t *testing.T)
 		earlier := &Term{Registry: r, lasts: kv.Unchanged{Key: keyspace.EarlierLeaderKey, Revision: before}}
 		if err := earlier.Confirm(ctx); !errs.Is(err, errs.Precondition) || must(store.Get(ctx, keyspace.EarlierLeaderKey)).Revision == 0 {
 			t.Errorf("the earlier master leads, or its post is free: %v", err)
-		}
-	}
-}
-
-// B543.
-func TestBugOnlyADirectRiseBarsEarlierMasters(t *testing.T) {
-	for version := FirstVersion; version < Safeguards; version++ {
-		ctx, store := t.Context(), memkv.New()
-		lease, term := lead(ctx, New(store), "m")
-		must(store.Txn(ctx, nil, put(keyspace.ClusterKey, cluster{ID: "x", Format: version})))
-		testkit.Check(t, term.RaiseVersion(ctx, Safeguards))
-		lease.Release()
-		if leaders, _, err := store.List(ctx, keyspace.LeaderKey); err != nil || len(leaders) == 0 {
-			t.Errorf("after a rise from version %d, a master of version 3 finds the post free: %v", version, err)
 		}
 	}
 }

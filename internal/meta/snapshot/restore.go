@@ -290,7 +290,7 @@ func Restore(ctx context.Context, store kv.Store, on registry.Identity, voters [
 		}
 		want = maps.Clone(chosen.Values)
 		if value, saved := want[keyspace.ClusterKey]; saved {
-			want[keyspace.ClusterKey] = registry.WithVersion(value, max(on.Version, registry.Oldest))
+			want[keyspace.ClusterKey] = registry.WithLatestVersion(value)
 		}
 		want[keyspace.RestoredKey] = string(keyspace.Put(keyspace.RestoredKey, list[max(len(list)-maxRestored, 0):]).Value)
 	}

@@ -18,8 +18,6 @@ import (
 const (
 	CreateTable = rpc.Method[CreateTableRequest, schema.Table]("create-table")
 	AlterTable  = rpc.Method[AlterTableRequest, schema.Table]("alter-table")
-	// CanProtect fails unless a table's protection would stop the commands that are under way. Leaders of earlier versions lack it.
-	CanProtect  = rpc.Method[TableName, rpc.None]("can-protect")
 	DropTable   = rpc.Method[TableName, rpc.None]("drop-table")
 	ListTables  = rpc.Method[rpc.None, []schema.Table]("list-tables")
 	DropTicket  = rpc.Method[TableName, ids.Ticket]("drop-ticket")

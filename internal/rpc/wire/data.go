@@ -4,7 +4,6 @@ import (
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
-	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/filter"
 	"github.com/terntables/tern/internal/model/keys"
@@ -35,15 +34,13 @@ type WriteRequest struct {
 	// accepted, these very bytes go into the log.
 	Cells []byte `cbor:"2,keyasint"`
 	// Entries has the number of cells in each entry. Empty means one each.
-	// It is negated for an entry that is to be refused, when the others come again to take their place. A server that is
-	// too old for that refuses the whole request. It would ignore a new field, and apply those entries a second time.
+	// It is negated for an entry that is to be refused, when the others come again to take their place.
 	Entries []int `cbor:"3,keyasint,omitempty"`
-	// Key 4 is not to be used again: earlier clients still send it.
 
 	// Urgent keeps the write from waiting to share a sync, as a large one otherwise may.
 	Urgent bool `cbor:"5,keyasint,omitempty"`
 	// Batch, unless it is zero, is random, and the same in all the requests into which a client has cut one write.
-	// Only the first of them waits for its token's limit. Servers of cluster version 5 ignore it.
+	// Only the first of them waits for its token's limit.
 	Batch uint64 `cbor:"6,keyasint,omitempty"`
 	// Milliseconds says that the writer has no finer timestamps, so each names the version that lies in its millisecond.
 	Milliseconds bool `cbor:"7,keyasint,omitempty"`
@@ -74,7 +71,7 @@ type CheckAndMutateRequest struct {
 	// Milliseconds is as in WriteRequest.
 	Milliseconds bool `cbor:",omitempty"`
 	// Version, unless it is zero, takes the predicate's place, and the row is not read. Then is applied unless
-	// the table has a later version, which gives errs.Precondition. Servers of cluster version 5 ignore it.
+	// the table has a later version, which gives errs.Precondition.
 	Version uint64 `cbor:",omitempty"`
 }
 
@@ -126,8 +123,6 @@ type ReadRequest struct {
 	Once    bool         `cbor:"6,keyasint,omitempty"` // Add nothing to the server's cache.
 	// Keeps is how many blocks the caller keeps for later parts to name. Zero is one, and no part that runs backwards.
 	Keeps int `cbor:"7,keyasint,omitempty"`
-	// Blocks is the latest format of blocks that the caller knows. Zero is the first.
-	Blocks block.Version `cbor:"8,keyasint,omitempty"`
 }
 
 // Chunk is a piece of the answer to a ReadRequest. All chunks of one answer come

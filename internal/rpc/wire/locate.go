@@ -62,7 +62,7 @@ type TableName struct {
 	// Unfinished lets Describe answer while a change or a drop is unfinished. It is
 	// for aiming the next change or drop, which may be the only way to finish it.
 	Unfinished bool `cbor:",omitempty"`
-	// Cutoffs asks DescribeFully for those. Nodes of cluster version 3 give none.
+	// Cutoffs asks DescribeFully for those.
 	Cutoffs bool `cbor:",omitempty"`
 }
 
@@ -153,11 +153,11 @@ type LocateRequest struct {
 	Before bool
 	// Ahead asks for up to this many of the tablets that follow, too.
 	Ahead int
-	// End, unless it is empty, is where the caller needs no more of those. Servers of earlier versions go on.
+	// End, unless it is empty, is where the caller needs no more of those.
 	End []byte `cbor:",omitempty"`
 	// Hints lets the reply have Hints in place of Tablets.
 	Hints bool `cbor:",omitempty"`
-	// Stretches asks, with Hints, for the owners of other tablets too. Servers of earlier versions pass over it.
+	// Stretches asks, with Hints, for the owners of other tablets too.
 	Stretches []Stretch `cbor:",omitempty"`
 }
 

@@ -18,8 +18,7 @@ const (
 
 // Secret is told once, to whoever made the token.
 type Secret struct {
-	Secret  string
-	Limited bool `cbor:",omitempty"` // The token has limits. A master of version 3 drops them.
+	Secret string
 }
 
 // TokenName names a token.
@@ -92,7 +91,7 @@ func NeedOf(method string, request any) Need {
 		return toDropRows(request.(*DropRowsRequest).Name)
 	case string(DropTicket):
 		return toDropRows(request.(*TableName).Name)
-	case string(CanProtect), string(DropTable), string(Flush), string(Compact):
+	case string(DropTable), string(Flush), string(Compact):
 		return Need{Right: access.Admin, Table: request.(*TableName).Name}
 	case string(Split), string(Move), string(Merge):
 		return Need{Right: access.Admin, Table: request.(*TabletRequest).Name}

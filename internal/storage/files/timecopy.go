@@ -45,7 +45,7 @@ func (t *TimeCopier) RollCall() clock.RollCall {
 // Copy begins to copy the record that is to replace old, and waits briefly.
 // It returns the highest Heard that may be published, which is next's unless the storage nodes are slow or down.
 func (t *TimeCopier) Copy(c *Client, old, next clock.Record, with registry.Time) int64 {
-	if next.StrictFrom == 0 { // Nodes of cluster version 3 keep no copy.
+	if next.StrictFrom == 0 { // Cluster version 3 wrote the record, and no leader has replaced it yet.
 		return next.Heard
 	}
 	done := make(chan struct{})

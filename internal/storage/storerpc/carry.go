@@ -8,7 +8,6 @@ import (
 
 // Carry appends to many writers' quiet segments in one commit, for as long as their Append streams are open. It returns how many bytes
 // of each the node has acknowledged, as those streams would. That is less than was sent if the node has not taken them, for whatever reason.
-// The cluster must have registry.Journals.
 const Carry = rpc.Method[CarryRequest, []int64]("store.carry")
 
 // CarryRequest is from a relay.

@@ -59,9 +59,9 @@ const (
 	ConfirmTimeline = rpc.Method[ConfirmTimelineRequest, ConfirmTimelineReply]("store.vouch")
 	// Remember succeeds once the node would object to masters whose records lack a stamp, even after a power cut.
 	Remember = rpc.Method[RememberRequest, RememberReply]("store.remember")
-	// PassOn has the node call Remember on another, which the caller may not reach. Cluster version 5 lacks it.
+	// PassOn has the node call Remember on another, which the caller may not reach.
 	PassOn = rpc.Method[PassOnRequest, RememberReply]("store.pass-on")
-	// KeepTime succeeds once the node would hand a record of the time to masters that lack it, even after a power cut. Cluster version 3 lacks it.
+	// KeepTime succeeds once the node would hand a record of the time to masters that lack it, even after a power cut.
 	KeepTime = rpc.Method[KeepTimeRequest, rpc.None]("store.keep-time")
 	// AwaitSaved succeeds once the node's copy of the masters' records has a stamp.
 	AwaitSaved = rpc.Method[AwaitSavedRequest, rpc.None]("store.await-saved")
@@ -103,7 +103,7 @@ type WriteRequest struct {
 	Priority Priority     // For a sorted file.
 	// FinalMark has the node make its high-water mark final when the stream ends, since only two disks may know of a record.
 	FinalMark bool `cbor:"LeavesOut,omitempty"`
-	// Quiet lets the node make a segment's small appends durable in its journal. The cluster must have registry.Journals.
+	// Quiet lets the node make a segment's small appends durable in its journal.
 	// Each message then begins with Alone, OnTheBeat or SkipTo.
 	Quiet bool `cbor:",omitempty"`
 }
@@ -202,7 +202,7 @@ type ListRequest struct {
 	To
 	Volume  ids.Volume
 	InParts bool `cbor:",omitempty"` // The caller knows ListReply.More.
-	// Unless Pages is zero, only one of so many pages is wanted. Each file is on one, whatever others come and go. Cluster version 5 lists all.
+	// Unless Pages is zero, only one of so many pages is wanted. Each file is on one, whatever others come and go.
 	Page  uint64 `cbor:",omitempty"`
 	Pages uint64 `cbor:",omitempty"`
 }
@@ -236,14 +236,14 @@ const PartEntries = 1 << 18
 type ReachRequest struct {
 	To
 	Other Node
-	// Probe says that only an answer to Probe counts. Cluster version 5 ignores it.
+	// Probe says that only an answer to Probe counts.
 	Probe bool `cbor:",omitempty"`
 }
 
 // ReachReply says how that went.
 type ReachReply struct{ Answered bool }
 
-// ConfirmTimelineReply has the node's last stamp. It is empty from a node before registry.Safeguards.
+// ConfirmTimelineReply has the node's last stamp.
 type ConfirmTimelineReply struct {
 	Seen timeline.Position `cbor:",omitzero"`
 }

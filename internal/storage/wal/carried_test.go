@@ -13,7 +13,7 @@ import (
 
 func startQuiet(t *testing.T, segmentBytes int64) *fixture {
 	t.Parallel()
-	return newFixture(t, 3, segmentBytes, func(c *wal.Config) { c.Version = func() registry.Version { return registry.Journals } })
+	return newFixture(t, 3, segmentBytes, func(c *wal.Config) { c.Journals = true })
 }
 
 func (f *fixture) offerNext() (ids.Position, *wal.Carriage) {

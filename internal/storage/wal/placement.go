@@ -3,7 +3,6 @@ package wal
 import (
 	"time"
 
-	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/storage/files"
 )
 
@@ -51,7 +50,7 @@ func (w *Writer) placement() (p placement) {
 	w.mu.Lock()
 	hot := w.heat.hot
 	w.mu.Unlock()
-	if p.quiet = !hot && !w.config.Prompt && w.config.Version != nil && w.config.Version() >= registry.Journals; !p.quiet || w.config.Group == nil {
+	if p.quiet = !hot && !w.config.Prompt && w.config.Journals; !p.quiet || w.config.Group == nil {
 		return p
 	}
 	if group, ok := w.config.Group(); ok {

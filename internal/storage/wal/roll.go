@@ -293,7 +293,7 @@ func (w *Writer) newLink(volume files.Volume, placement placement) *activeSegmen
 		if i != leaveOut {
 			l.record.Holders[i].Run = node.Run
 			r := &replica{writer: w, link: l, node: node, sendMore: notify.NewSignal(), appendOwed: time.Now()}
-			r.unconfirmed, r.quiet = node.Unconfirmed(), placement.quiet && node.Version >= registry.Journals
+			r.unconfirmed, r.quiet = node.Unconfirmed(), placement.quiet
 			l.record.Unconfirmed[i] = r.unconfirmed
 			r.ctx, r.cancel = context.WithCancel(l.ctx)
 			l.replicas = append(l.replicas, r)

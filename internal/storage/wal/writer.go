@@ -45,9 +45,10 @@ type Config struct {
 	Filler []byte
 	// Prompt is for a log whose callers make long chains of writes, as the catalog's do. It never waits to share a sync.
 	Prompt bool
-	// Version returns the cluster's, and Group the server's group if it has one: see placement. Either may be nil.
-	Version func() registry.Version
-	Group   func() (group int, ok bool)
+	// Journals lets a quiet log share the storage nodes' journals.
+	Journals bool
+	// Group, unless it is nil, returns the server's group if it has one: see placement.
+	Group func() (group int, ok bool)
 }
 
 // Writer appends to a log. It is safe for concurrent use.

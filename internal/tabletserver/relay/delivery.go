@@ -100,7 +100,7 @@ func (d *delivery) outcome(share int) wire.ShareOutcome {
 
 // deliver makes the one attempt at a delivery.
 func (r *Relay) deliver(ctx context.Context, d *delivery, c *carrier) {
-	request := wire.SharedWrite{Table: d.table, Cells: d.cells.Encode(nil, block.Fast), Entries: d.entries, Shares: d.shares, Sums: d.sums, Carries: r.Carries()}
+	request := wire.SharedWrite{Table: d.table, Cells: d.cells.Encode(nil, block.Fast), Entries: d.entries, Shares: d.shares, Sums: d.sums, Carries: true}
 	d.cells.Reset()
 	blocks.Put(d.cells)
 	d.cells = nil

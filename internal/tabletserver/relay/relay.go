@@ -46,8 +46,6 @@ type Config struct {
 	Unfit func() bool
 	// Quotas has the accounts of the writers' tokens, which the owners never see.
 	Quotas *quota.Ledger
-	// Carries reports whether the cluster's version lets relays carry log records.
-	Carries func() bool
 }
 
 // Relay is the end that writers call. It has no goroutine or timer while none does.

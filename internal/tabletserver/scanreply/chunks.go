@@ -125,7 +125,7 @@ func (w *chunkWriter) seal() error {
 	} else if w.sealed <= lightBytes {
 		effort = block.Light
 	}
-	w.encoded = w.gathered.EncodeUpTo(w.encoded[:0], effort, w.request.Blocks)
+	w.encoded = w.gathered.EncodeUpTo(w.encoded[:0], effort, block.Newest)
 	return w.addPart(wire.Part{Block: w.copyOf(w.encoded), To: w.gathered.Len()}, w.gathered.Size())
 }
 

@@ -118,7 +118,7 @@ func (p *packer) add(s block.Span) error {
 
 // note counts a span towards its block. It returns nil if that cannot go out as it is.
 func (p *packer) note(s block.Span) *storedBlock {
-	if s.Block.Encoded() == nil || s.Block.Version() > max(p.out.request.Blocks, block.Version1) {
+	if s.Block.Encoded() == nil {
 		return nil
 	}
 	if len(p.out.request.Ranges) > 1 && s.To-s.From < min(minGetCells, s.Block.Len()/passOneIn) && p.out.request.Ranges[0].IsSingle() {

@@ -13,7 +13,6 @@ import (
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/lsm/compaction"
 	"github.com/terntables/tern/internal/lsm/tablet"
-	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -366,13 +365,10 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 	if len(wanted) == 0 {
 		return nil
 	}
-	counted := tg.Version() >= registry.Safeguards // An earlier server would lose the count.
 	edit := func(r *maintenance.Revision) {
 		r.Next.Epoch++
 		tab := tg.stateOf(r.Tablet)
-		if counted {
-			r.Next.DropCount += uint64(len(realDrops(drops[tab])))
-		}
+		r.Next.DropCount += uint64(len(realDrops(drops[tab])))
 		for _, d := range drops[tab] {
 			r.Next.Ticket = max(r.Next.Ticket, d.ticket)
 			for _, rows := range d.left {

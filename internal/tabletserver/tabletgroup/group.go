@@ -45,7 +45,6 @@ import (
 	"github.com/terntables/tern/internal/cluster/replay"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
-	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/observe/bgerror"
 	"github.com/terntables/tern/internal/observe/slowlog"
@@ -73,7 +72,6 @@ type Config struct {
 	// RefreshTime, unless it is nil, has Clock read its record from etcd, or gives up soon. A tablet's last owner answers reads
 	// again if a handover takes readLeavingAfter, and hides what has expired meanwhile. So the next must not go by an older record.
 	RefreshTime func(context.Context)
-	Version     func() registry.Version // The cluster's. A format that came with a later one must not be written.
 	Replay      *replay.Worker
 	Logger      *slog.Logger
 	Scheduler   *workclass.Scheduler // May be nil.

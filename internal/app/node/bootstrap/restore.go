@@ -69,7 +69,7 @@ func (f From) AwaitRestore(ctx context.Context, pool *rpc.Pool, masters []string
 		if err == nil {
 			return status.Restore, nil
 		}
-		if errors.Is(err, errWillNotRestore) || errs.Is(err, errs.Unimplemented) {
+		if errors.Is(err, errWillNotRestore) {
 			return nil, err
 		}
 		if time.Since(reported) >= reportEvery {

@@ -78,7 +78,7 @@ func TestDamagedLabelIsReplacedNotBelieved(t *testing.T) {
 var goldenLabel = Label{Owner: "store store-1", Cluster: "7HQ2", Revision: 412}
 
 func TestGoldenLabel(t *testing.T) {
-	data := testkit.Golden(t, "testdata/LABEL-2", goldenLabel.encode())
+	data := testkit.Golden(t, "testdata/LABEL-3", goldenLabel.encode())
 	if got, err := decodeLabel(data); err != nil || got != goldenLabel {
 		t.Errorf("read %+v, %v; want %+v", got, err, goldenLabel)
 	}
@@ -87,8 +87,12 @@ func TestGoldenLabel(t *testing.T) {
 	}
 }
 
-func TestALabelOfFormat1StaysUntilTheFolderIsUpgraded(t *testing.T) {
-	earlier, err := os.ReadFile("testdata/LABEL")
+func TestALabelOfFormat1StaysUntilTheFolderIsUpgraded(t *testing.T) { upgradeLabel(t, "testdata/LABEL") }
+
+func TestALabelOfFormat2StaysUntilTheFolderIsUpgraded(t *testing.T) { upgradeLabel(t, "testdata/LABEL-2") }
+
+func upgradeLabel(t *testing.T, golden string) {
+	earlier, err := os.ReadFile(golden)
 	testkit.Check(t, err)
 	path := t.TempDir()
 	testkit.Check(t, os.WriteFile(path+"/LABEL", earlier, 0o600))

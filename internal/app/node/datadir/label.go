@@ -11,15 +11,14 @@ import (
 )
 
 const (
-	labelName   = "LABEL"
-	labelFormat = 2
-	// earlierFormat has the same fields. The programs that wrote it refuse any other, and so cannot misread what this one has stored.
-	earlierFormat = 1
+	labelName = "LABEL"
+	// labelFormat has the same fields as the earlier ones. Their programs refuse it, and so cannot misread what this one has stored.
+	labelFormat = 3
 )
 
 // Label says whose a folder is.
 type Label struct {
-	// Earlier says that a program of cluster version 1 or 2 wrote the label, or may have, and can still use the folder. See Folder.Upgrade.
+	// Earlier says that a program of an earlier cluster version wrote the label, or may have, and can still use the folder. See Folder.Upgrade.
 	Earlier bool `json:"-"`
 
 	Owner   string // Such as "store store-1".
@@ -61,7 +60,7 @@ func decodeLabel(data []byte) (Label, error) {
 	if !bytes.Equal(checksum, checksumLine(line)) || json.Unmarshal(line, &stored) != nil {
 		return Label{}, errs.New(errs.Corrupt, "the label is damaged")
 	}
-	if stored.Earlier = stored.Format == earlierFormat; stored.Format != labelFormat && !stored.Earlier {
+	if stored.Earlier = 0 < stored.Format && stored.Format < labelFormat; stored.Format != labelFormat && !stored.Earlier {
 		return Label{}, errs.New(errs.Precondition,
 			"the label has format %d and this program knows only those up to %d: run the version that made it", stored.Format, labelFormat)
 	}

@@ -19,10 +19,10 @@ import (
 	"github.com/terntables/tern/internal/rpc/certs"
 )
 
-// A member of cluster version 1 or 2 does not check that it has the same history as the others (forks.go), so it must
+// A member of an earlier cluster version would go on serving the earlier nodes, so it must
 // share no quorum with this one. To refuse its requests is not enough, since Raft also works over the connections that
 // the others open to it. So everything that members say to each other is under a path that it neither calls nor serves.
-const peerPrefix = "/tern/3"
+const peerPrefix = "/tern/" + etcd.CallerVersion
 
 // refuseEarlier answers a request, and returns true, if it is one that only such a member makes.
 // The member would take 404 for consent, and 403 or 410 for its removal.
@@ -39,10 +39,11 @@ func refuseEarlier(w http.ResponseWriter, r *http.Request) bool {
 func (c MemberConfig) EarlierPeers(ctx context.Context) map[string]string {
 	ctx, cancel := context.WithTimeout(ctx, time.Second) // One that is frozen is refused when it wakes.
 	defer cancel()
+	refusals := []int{http.StatusNotFound, http.StatusServiceUnavailable} // Those of versions 1 and 2, and of refuseEarlier.
 	names := slices.Collect(maps.Keys(c.Peers))
 	earlier := parallel.Map(len(names), names, func(name string) bool {
 		response, err := certs.Get(ctx, c.Certs.Node(), c.Peers[name], statusPath)
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusNotFound
+		return err == nil && response.Body.Close() == nil && slices.Contains(refusals, response.StatusCode)
 	})
 	found := map[string]string{}
 	for i, name := range names {
@@ -74,7 +75,7 @@ func (c MemberConfig) StoredValues(prefixes ...string) map[string][]byte {
 // the cluster's version only when it starts. Every other call stays open, for etcd's own tools.
 func refuseEarlierLease(call *tap.Info) error {
 	forLease := call.FullMethodName == etcdserverpb.Lease_LeaseGrant_FullMethodName || call.FullMethodName == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName
-	if forLease && len(call.Header.Get(etcd.CallerHeader)) == 0 {
+	if forLease && !slices.Contains(call.Header.Get(etcd.CallerHeader), etcd.CallerVersion) {
 		return status.Error(codes.FailedPrecondition, "the masters run a later version of Tern, and give this program no lease: upgrade this node")
 	}
 	return nil

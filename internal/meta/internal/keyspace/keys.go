@@ -139,10 +139,8 @@ const (
 	// read tells a node whether its copy of them is the latest.
 	TokensChangedKey = Root + "tokens-changed"
 
-	// EarlierLeaderKey is the LeaderKey of the versions before Oldest.
+	// EarlierLeaderKey is the LeaderKey of cluster versions 1 and 2.
 	EarlierLeaderKey = Root + "leader"
-	// BarKey begins with LeaderKey, so masters before Safeguards take it for a leader, and never stand.
-	BarKey = LeaderKey + "-later"
 )
 
 // Numbered returns a key that sorts by n.
