@@ -58,8 +58,6 @@ func upgradeFrom(t *testing.T, s earlierState) {
 	earlier, bucket := programOfVersion(t, s.version), s3test.Start(t)
 	c := newCluster(t, setup{servers: 2, binary: earlier, env: s3test.Env()})
 	c.fill("t")
-	c.must("making a backup", c.tern("backup", "create", "t", "t-backup"))
-	c.backups["t-backup"] = slices.Clone(c.acked["t"])
 	mustBeTheSame, copyIn := fillRich(c), copyOut(c, c.dir("copy"))
 	hasOffsite := s.version >= 4
 	if hasOffsite {

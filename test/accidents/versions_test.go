@@ -5,7 +5,6 @@ package accidents
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -22,7 +21,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/terntables/tern/internal/base/testkit"
-	"github.com/terntables/tern/internal/meta/registry"
 )
 
 // rightSteps is what a node says to somebody who upgrades one at a time.
@@ -281,6 +279,9 @@ func TestUpgradeWithTLS(t *testing.T) {
 
 func TestAnUpgradeWithAnOutsideEtcdFrom54a231f(t *testing.T) {
 	anUpgradeWithAnOutsideEtcd(t, "54a231f")
+}
+func TestAnUpgradeWithAnOutsideEtcdFrom7329fbd1(t *testing.T) {
+	anUpgradeWithAnOutsideEtcd(t, "7329fbd1")
 }
 func TestAnUpgradeWithAnOutsideEtcdFrom5206ee07(t *testing.T) {
 	anUpgradeWithAnOutsideEtcd(t, "5206ee07")

@@ -59,14 +59,14 @@ const (
 
 // allowed has all that is not for admins alone. Native calls with a dot are for nobody.
 var allowed = map[string]string{
-	"label": bearers, "trace": bearers, "timeline": bearers, "elapsed": bearers, "call-off": bearers, "renew-terms": bearers, "confirm-terms": bearers, "relay": bearers,
+	"label": bearers, "trace": bearers, "timeline": bearers, "elapsed": bearers, "call-off": bearers, "renew-terms": bearers, "confirm-terms": bearers, "tunnel": bearers,
 	"directory": bearers, "history": bearers, "list-tables": bearers, "describe": users, "locate": users, "forward": users, "status": monitors,
 	"relay-groups": bearers, "relay-readings": bearers, "relay-write": writers, "relay-outcome": writers, "relay-outcomes": writers,
 	"unflushed": users, "last-drop": users, "reserve-timestamps": writers, "cluster-time": bearers,
 	"read": readers, "reduce": readers, "write": writers, "put-if-absent": writers, "check-and-mutate": updaters, "modify": updaters,
 	"create-table": owners, "alter-table": owners, "drop-table": owners, "drop-rows": owners, "drop-ticket": owners,
-	"call-off-drops": owners, "can-protect": owners,
-	"flush": owners, "compact": owners, "split": owners, "move": owners, "merge": owners,
+	"call-off-drops": owners,
+	"flush":          owners, "compact": owners, "split": owners, "move": owners, "merge": owners,
 
 	"Check": bearers, "List": bearers, "Watch": bearers, "ServerReflectionInfo": bearers, "PingAndWarm": bearers, "ListTables": bearers,
 	"GetInstance": bearers, "ListInstances": bearers, "GetCluster": bearers, "ListClusters": bearers,

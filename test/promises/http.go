@@ -178,11 +178,3 @@ func getRows(ctx context.Context, keys []string) (found []foundRow, _ error) {
 	return found, err
 }
 
-// offered picks a way to call that the nodes' program has. Before an upgrade it lacks the HTTP API and the reductions.
-func offered(ways ...string) string {
-	for {
-		if way := pick(ways...); !upgrading.Load() || !strings.Contains(way, "HTTP") && way != "Latest" {
-			return way
-		}
-	}
-}

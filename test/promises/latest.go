@@ -136,7 +136,7 @@ func overwriteRows(running context.Context) {
 				overwriteAtLeastOnce()
 			case i < 8:
 				overwriteInBatch()
-			case !upgrading.Load():
+			default:
 				overwriteOverHTTP()
 			}
 		}

@@ -33,7 +33,6 @@ var (
 	bridges     = flag.Bool("bridges", false, "publish readings to MQTT bridges")
 	quotas      = flag.Bool("quotas", false, "keep filling a table to its size limit")
 	oldProgram  = flag.String("old", "", "the program of an earlier version, for part 4")
-	fromProgram = flag.String("from", "", "the program that founds the cluster, which is then upgraded under load")
 	rate        = flag.Int("rate", 20000, "readings a second of test/outside; 0 leaves it out")
 	serverFlags = flag.String("server-flags", "", "more flags for the servers")
 	settings    = flag.String("settings", "", "flags for tern settings")
@@ -66,7 +65,6 @@ func main() {
 		return slices.DeleteFunc(some, func(f *fault) bool { return !pattern.MatchString(f.name) })
 	}
 
-	upgrading.Store(*fromProgram != "")
 	layOut()
 	found()
 	connect()
@@ -82,9 +80,7 @@ func main() {
 		load.Go(func() { job(running) })
 	}
 	endOutside := startOutside()
-	if watchCalm(12); upgrading.Load() {
-		strike(rollingUpgrade, *seed)
-	}
+	watchCalm(12)
 	endOffsite, endBridges, endQuota := startOffsite(), startBridges(), startQuota()
 
 	dice, round := rand.New(rand.NewPCG(*seed, 0)), chosen(faults, knownFaults, clockFaults, diskFaults, addressFaults, slices.Concat(relayFaults, journalFaults))

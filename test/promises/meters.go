@@ -53,7 +53,7 @@ func writeMeters(running context.Context) {
 			number, _ = s.send(now(), stamp, 0)
 		}
 		sends.Go(func() {
-			via := offered("Write", "Write", "Write", "HTTP", "MutateRow")
+			via := pick("Write", "Write", "Write", "HTTP", "MutateRow")
 			_ = call(via, min(someLimit(), 10*time.Second), func(ctx context.Context) error {
 				for i, err := range sendMeters(ctx, via, stamp) {
 					meters()[i].answer(number, fateOf("a reading by "+via, err))
@@ -257,16 +257,13 @@ func (s *series) judgeAnswer(q question, lapses lapses) (found []violation) {
 func (s *series) reduce() {
 	s.reader.Lock()
 	defer s.reader.Unlock()
-	q := question{Name: s.name, Kind: pick("count", "latest", "series"), Via: offered("Go", "Go", "HTTP"), From: -time.Hour, Until: day, Began: now()}
+	q := question{Name: s.name, Kind: pick("count", "latest", "series"), Via: pick("Go", "Go", "HTTP"), From: -time.Hour, Until: day, Began: now()}
 	if q.Kind != "latest" && rand.IntN(2) == 0 {
 		q.From = (now() - rand.N(longAge)).Truncate(time.Microsecond)
 		q.Until = (q.From + tick + rand.N(longAge/2)).Truncate(time.Microsecond)
 	}
-	tooOld := upgrading.Load()
 	err := call(q.Kind, someLimit(), map[string]func(context.Context) error{"Go": q.askNatively, "HTTP": q.askOverHTTP}[q.Via])
-	if !tooOld {
-		blameless(q.Kind+" by "+q.Via, err)
-	}
+	blameless(q.Kind+" by "+q.Via, err)
 	if q.Ended = now(); err != nil {
 		return
 	}

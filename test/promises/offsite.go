@@ -105,7 +105,7 @@ func loseSite(*blow) {
 // foundFrom starts a second cluster on the clients' machine, whose loopback is the run's own.
 func foundFrom(url string) (_ *tern.Client, stop func(), _ error) {
 	dir, path := filepath.Join(*work, "disks", "new-site"), filepath.Join(*outDir, "new-site.log")
-	cmd := exec.Command(operatorsProgram(), "up", "--dir", dir, "--port", "0", "--from", url)
+	cmd := exec.Command(filepath.Join(*work, "tern"), "up", "--dir", dir, "--port", "0", "--from", url)
 	out, err := os.Create(path)
 	if err == nil {
 		defer out.Close()

@@ -58,7 +58,7 @@ type foundRow struct {
 }
 
 func (g group) read() {
-	via, table := offered("Get", "GetMany", "Scan", "Scan", "ScanCells", "ReadRows", "ScanBlocks", "Latest", "HTTP"), anyClient().Table(rowsTable)
+	via, table := pick("Get", "GetMany", "Scan", "Scan", "ScanCells", "ReadRows", "ScanBlocks", "Latest", "HTTP"), anyClient().Table(rowsTable)
 	set, rows := g.someRows()
 	var f *filter
 	var options []tern.ReadOption

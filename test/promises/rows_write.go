@@ -83,7 +83,7 @@ func (o *op) entry() *pb.MutateRowsRequest_Entry {
 }
 
 func (g group) write() {
-	via := offered("Apply", "Apply", "Apply", "CheckAndMutate", "Write", "BulkWriter", "MutateRows", "Write of puts", "MutateRow", "HTTP")
+	via := pick("Apply", "Apply", "Apply", "CheckAndMutate", "Write", "BulkWriter", "MutateRows", "Write of puts", "MutateRow", "HTTP")
 	limit, table := someLimit(), anyClient().Table(rowsTable)
 	ops := []*op{newWrite(pick(g...), via)}
 	for via != "Apply" && via != "CheckAndMutate" && len(ops) < 6 && rand.IntN(4) > 0 {

@@ -178,30 +178,13 @@ func TestASilenceIsRecordedOnlyIfAFencedServerMayHaveWrittenInIt(t *testing.T) {
 		if r.pass(3); c.recorded {
 			r.pass(int(machineWait / second))
 		}
-		if got := r.published.Last(clock.Silence) != 0; got != c.recorded || len(r.published.Steps) > 1 || r.published.Run-r.published.Heard > second {
+		if got := r.published.Last(clock.Pause) != 0; got != c.recorded || len(r.published.Steps) > 1 || r.published.Run-r.published.Heard > second {
 			t.Errorf("%s: the record is %+v", name, r.published)
 		}
 	}
 }
 
-// B176, in cluster version 3. Among 1,000 nodes, of which 600 are servers, a busy one's machine dies just before it is polled and its clocks are read again.
-func TestADeathBetweenTwoReadingsDelaysNoExpiry(t *testing.T) {
-	const unpolled = 1800 * time.Millisecond
-	const unread = 1000*readPerNode - unpolled
-	r := newRig(3)
-	r.truth, r.uptime = r.truth+unread.Microseconds(), r.uptime+unread
-	r.advance(r.uptime)
-	r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run})
-	r.truth, r.uptime = r.truth+unpolled.Microseconds(), r.uptime+unpolled
-	r.silent, r.wrote = true, r.uptime
-	r.pass(5)
-	r.fenced = true
-	if r.pass(20); len(r.published.Steps) > 0 {
-		t.Errorf("the record is %+v", r.published)
-	}
-}
-
-// From cluster version 5 on, a dead server may have been paused from its last word until its last write.
+// A dead server may have been paused from its last word until its last write.
 func TestADeathDelaysCellsByTheTimeFromTheLastWordToTheLastWrite(t *testing.T) {
 	const age = time.Minute
 	for _, unheard := range []time.Duration{0, 240 * time.Millisecond, 260 * time.Millisecond, 1800 * time.Millisecond, 10 * time.Second} {
@@ -286,9 +269,12 @@ func TestAServerThatIsAheadOfAPausedLeaderShortensNoLife(t *testing.T) {
 // Its clocks are never read, so only polls can hear the server. It then writes, dies, and the storage nodes forget that.
 func TestAnAnswerToAPollHidesNoPause(t *testing.T) {
 	for name, answer := range map[string]func(*rig){
-		"it is behind":       func(r *rig) { r.hearPoll(1, clock.Standing{Run: r.run - 3*second, Published: r.published.Run}) },
-		"it has caught up":   func(r *rig) { r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run, Slipped: r.run}) },
-		"an earlier version": func(r *rig) { r.hearPoll(1, clock.Standing{}) },
+		"it is behind": func(r *rig) { r.hearPoll(1, clock.Standing{Run: r.run - 3*second, Published: r.published.Run}) },
+		"it has caught up": func(r *rig) {
+			lapse := &clock.Lapse{From: r.run - 10*second, To: r.run, By: 3 * second}
+			r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run, Lapse: lapse})
+		},
+		"it has no time": func(r *rig) { r.hearPoll(1, clock.Standing{}) },
 		"it is paused later": func(r *rig) {
 			r.hearPoll(1, clock.Standing{Run: r.run, Published: r.published.Run})
 			r.pass(10)
@@ -300,7 +286,7 @@ func TestAnAnswerToAPollHidesNoPause(t *testing.T) {
 		answer(r)
 		r.wrote, r.fenced = r.uptime, true
 		r.restarted = [3]time.Duration{r.uptime, r.uptime, r.uptime}
-		if r.pass(20); r.published.Last(clock.Silence) == 0 {
+		if r.pass(20); r.published.Last(clock.Pause) == 0 {
 			t.Errorf("%s: the record is %+v", name, r.published)
 		}
 	}

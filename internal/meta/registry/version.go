@@ -10,7 +10,7 @@ import (
 )
 
 // Version numbers the sets of stored formats and messages. The cluster has one, which only rises. Only nodes of that
-// version run in it: the first master of a later one raises it, as it proposes a timeline. See docs/formats/versions.md.
+// version run in it: the first master of a later one raises it, as it proposes a timeline.
 type Version int
 
 const (

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
-	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/cluster/offsite"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
