@@ -177,4 +177,3 @@ func getRows(ctx context.Context, keys []string) (found []foundRow, _ error) {
 	}
 	return found, err
 }
-

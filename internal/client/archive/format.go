@@ -23,7 +23,7 @@ import (
 
 const (
 	// format is written. Format 1 is read too: its programs would pass over manifest.Offsets.
-	format = 2
+	format       = 2
 	manifestName = "manifest"
 	// A piece is one answer of a server, unless a long row takes it past maxPieceBytes.
 	maxPieceBytes = 2 * wire.BackupReadBytes

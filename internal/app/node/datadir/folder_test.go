@@ -87,9 +87,13 @@ func TestGoldenLabel(t *testing.T) {
 	}
 }
 
-func TestALabelOfFormat1StaysUntilTheFolderIsUpgraded(t *testing.T) { upgradeLabel(t, "testdata/LABEL") }
+func TestALabelOfFormat1StaysUntilTheFolderIsUpgraded(t *testing.T) {
+	upgradeLabel(t, "testdata/LABEL")
+}
 
-func TestALabelOfFormat2StaysUntilTheFolderIsUpgraded(t *testing.T) { upgradeLabel(t, "testdata/LABEL-2") }
+func TestALabelOfFormat2StaysUntilTheFolderIsUpgraded(t *testing.T) {
+	upgradeLabel(t, "testdata/LABEL-2")
+}
 
 func upgradeLabel(t *testing.T, golden string) {
 	earlier, err := os.ReadFile(golden)
