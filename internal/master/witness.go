@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
@@ -13,6 +14,8 @@ import (
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/internal/storage/witness"
 )
+
+const reportDamageEvery = 250 * time.Millisecond
 
 // bearWitness has the master keep notes for logs whose writers etcd has failed, as in an election, and tell them to seals.
 // It returns what hands them in. A master that cannot only leaves those writes without a witness.
@@ -30,7 +33,7 @@ func (m *master) bearWitness(ctx context.Context, calls *rpc.Server) (handIn fun
 		return func() {}
 	}
 	if err := book.Load(ctx); err != nil {
-		m.Log.Warn("cannot read the notes of earlier runs, so a recovery that needs them will wait", "error", err)
+		m.Log.Warn("cannot read the notes of earlier runs, so the logs begin new segments, and a recovery meanwhile may wait", "error", err)
 	}
 	storerpc.Witness.Handle(calls, func(ctx context.Context, r *storerpc.WitnessRequest) (*storerpc.WitnessReply, error) {
 		if err := book.Keep(ctx, r.Name, r.Synced); err != nil {
@@ -43,7 +46,21 @@ func (m *master) bearWitness(ctx context.Context, calls *rpc.Server) (handIn fun
 		}
 		return &storerpc.WitnessReply{Masters: m.countMembers()}, nil
 	})
-	return func() { book.KeepHandingIn(ctx) }
+	return func() {
+		var running sync.WaitGroup
+		defer running.Wait()
+		running.Go(func() { m.reportDamagedNotes(ctx, book) })
+		book.KeepHandingIn(ctx)
+	}
+}
+
+// reportDamagedNotes keeps the master's record true until the book has given up what it could not read.
+// Each campaign writes that record anew.
+func (m *master) reportDamagedNotes(ctx context.Context, book *witness.Book) {
+	for damaged := book.Damaged(); damaged && backoff.Sleep(ctx, reportDamageEvery) == nil; {
+		damaged = book.Damaged()
+		damaged = m.Registry.SetNotesDamaged(ctx, m.Name, damaged) != nil || damaged
+	}
 }
 
 // countMembers returns zero with an outside etcd.

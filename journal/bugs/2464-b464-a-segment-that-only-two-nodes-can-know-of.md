@@ -13,9 +13,11 @@ No disk in sight has heard of the segment.
 **Given up,** for B391's reason: the same bytes are left if there was no roll, and then the cluster must serve.
 B460 was ended by waiting. Here no folder is unconfirmed, so that would mean waiting after every power cut at which one machine of three stays off, which is the fault that three machines are for.
 
+It is a stated limit: see [1153](../1153-no-wait-for-every-machine.md). The write is kept and reported when the absent node returns. The node has seen later records than the masters have, so it objects, and nothing is deleted until `tern confirm-recovery`.
+
 ## Test
 
-`sim.TestBugASegmentThatOnlyTwoNodesCanKnowOfIsLost` is expected to fail.
+`sim.TestASegmentThatOnlyAnAbsentNodeKnowsOfIsKeptAndReported` asserts that.
 
 ## Cost
 

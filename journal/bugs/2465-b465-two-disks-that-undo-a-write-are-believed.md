@@ -13,9 +13,11 @@ Neither disk shows a sign of the loss.
 **Given up,** for B393's reason: they hold the same bytes as if the write had never been sent, and then the cluster must serve.
 To wait, as for B460, would mean that no cluster of three serves after a power cut until all three are back.
 
+It is a stated limit: see [1153](../1153-no-wait-for-every-machine.md). The write is kept and reported when the absent node returns. The seal has recorded a tail, so the node keeps its copy as a `.kept` file.
+
 ## Test
 
-`sim.TestBugTwoDisksThatUndoAWriteAreBelieved` is expected to fail.
+`sim.TestAWriteThatTwoDisksUndoIsKeptAndReported` asserts that.
 
 ## Cost
 

@@ -11,13 +11,12 @@ The status leaves out a lost node that no volume names. A volume forgets its for
 
 ## Fix
 
-**It is open.** The masters cannot tell an empty new member from a filled one while the others are off. Holding back replacements on that doubt would leave a last copy without repair.
-The volume's record would have to say which members are filled, and keep all former ones until then.
+`Volume.Former` is a list, and a node that could not be listed stays in it: see [1152](../1152-a-list-of-former-members.md).
 
 ## Test
 
-`sim.TestBugTheStatusDropsDrainingNodesThatHaveTheOnlyCopies` is the expected failure.
+`sim.TestBugTheStatusDropsDrainingNodesThatHaveTheOnlyCopies`, which was the expected failure, and `sim.TestADestroyedNodeLeavesTheStatusWithoutAPerson`.
 
 ## Cost
 
-None.
+A destroyed node stays in the status until the next collection.

@@ -11,12 +11,11 @@ Readers ask only a volume's members and its one former member. `recallFormer` do
 
 ## Fix
 
-**It is open, and none was built.** The short way is to replace a former member as soon as it cannot be listed. But nothing then says which files only it has, and once it is back it is recalled only if it has all that its successor has.
-So a mere restart could hide files for as long as the copying takes. The better fix is a record with room for every node that has left, which changes its format.
+Readers turn to every node in `Volume.Former`, which is now a list: see [1152](../1152-a-list-of-former-members.md).
 
 ## Test
 
-`sim.TestBugAFormerMemberThatIsDownHidesTheOtherCopies` is the expected failure.
+`sim.TestBugAFormerMemberThatIsDownHidesTheOtherCopies`, which was the expected failure.
 
 ## Cost
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -89,6 +88,7 @@ func TestBugAnOutageOfDrainingNodesHidesTheirCopies(t *testing.T) {
 	}
 }
 
+// B604.
 func TestBugTheStatusDropsDrainingNodesThatHaveTheOnlyCopies(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		old, resume := st.drainAllStores(false)
@@ -99,12 +99,12 @@ func TestBugTheStatusDropsDrainingNodesThatHaveTheOnlyCopies(t *testing.T) {
 		st.must(err)
 		isOld := func(s tern.StoreStatus) bool { return slices.Contains(old, st.named(s.Name)) }
 		if !slices.ContainsFunc(status.Stores, isOld) {
-			testkit.KnownBug(t, 604)("the status names none of the nodes that have the rows")
+			t.Error("the status names none of the nodes that have the rows")
 		}
 	})
 }
 
-// The two other old nodes run, with whole copies.
+// B614. The two other old nodes run, with whole copies.
 func TestBugAFormerMemberThatIsDownHidesTheOtherCopies(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		old, resume := st.drainAllStores(false)
@@ -119,13 +119,13 @@ func TestBugAFormerMemberThatIsDownHidesTheOtherCopies(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		volume, err := st.registry.Volume(st.within(serviceLimit), st.rows(notes)[0].Contents.Slices[0].Section.File.Volume)
 		st.must(err)
-		if volume.Former == "" {
+		if len(volume.Former) == 0 {
 			t.Fatalf("the volume has no former member: %+v", volume)
 		}
-		restart = st.named(volume.Former).kill()
+		restart = st.named(volume.Former[0]).kill()
 		for i := range 8 {
 			if _, err := get(st.within(30*time.Second), st.admin, fmt.Sprint(i)); err != nil {
-				testkit.KnownBug(t, 614)("with only %s down, a read says: %v", volume.Former, err)
+				t.Errorf("with only %s down, a read says: %v", volume.Former[0], err)
 				break
 			}
 		}
@@ -133,5 +133,18 @@ func TestBugAFormerMemberThatIsDownHidesTheOtherCopies(t *testing.T) {
 		for i := range 8 {
 			st.expect(fmt.Sprint(i), "kept")
 		}
+	})
+}
+
+// The members of its volumes have every file that is needed, which only the collector can tell.
+func TestADestroyedNodeLeavesTheStatusWithoutAPerson(t *testing.T) {
+	s := calm()
+	s.Stores, s.LostAfter = 4, 10*time.Second
+	onStage(t, s, func(st *stage) {
+		st.flushANote()
+		defer st.stores[0].kill()()
+		st.awaitNeed(st.stores[0].Name, true)
+		st.awaitRepair()
+		st.awaitNeed(st.stores[0].Name, false)
 	})
 }

@@ -1,24 +1,17 @@
 package sim
 
 import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/test/sim/world"
 )
-
-// servedToANewClient reads a row, if it is served. An earlier client might notice a loss.
-func (st *stage) servedToANewClient(row string) (value string, served bool) {
-	reader, err := st.connect(st.within(serviceLimit))
-	if err != nil {
-		return "", false
-	}
-	defer reader.Close()
-	value, err = get(st.within(serviceLimit), reader, row)
-	return value, err == nil
-}
 
 // B460. A holder has died, and the log can neither roll nor find a witness. One disk undoes a write, and the other is not mounted at the next boot.
 func TestBugALogThatCouldNotRollIgnoresAnUnmountedDisk(t *testing.T) {
@@ -69,11 +62,64 @@ func TestALostDiskNeedsNoPersonUnlessItMayKnowMore(t *testing.T) {
 	}
 }
 
+// unheardWrite is the value of a write that only an absent machine still has.
+const unheardWrite = "acknowledged, and undone"
+
+// requireKeptOnReturn loses a write in each of several clusters, and brings back the machine that has it, sooner or later.
+// The write must stay on its disk, and the status must name that node in a line that has some words.
+func requireKeptOnReturn(t *testing.T, s setting, words string, lose func(*stage) (absent *node, boot func())) {
+	s.LostAfter = time.Minute
+	for name, meanwhile := range map[string]func(*stage, *node){
+		"at once":                               func(*stage, *node) {},
+		"after writes, flushes and collections": func(st *stage, _ *node) { st.workFor(4 * time.Minute) },
+		"after it has been given up and replaced": func(st *stage, absent *node) {
+			st.addNodes("added", 1, absent.run)
+			st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.ForgetStore(ctx, absent.Name) })
+			st.workFor(4 * time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, s, func(st *stage) {
+				absent, boot := lose(st)
+				reader, err := st.connect(st.within(serviceLimit))
+				st.must(err)
+				st.admin = reader // The earlier one might notice the loss.
+				st.expect("a", "old")
+				meanwhile(st, absent)
+				boot()
+				time.Sleep(4 * time.Minute)
+				kept := false
+				absent.Disk().Clone().Damage(func(_ string, data []byte) []byte {
+					kept = kept || bytes.Contains(data, []byte(unheardWrite))
+					return data
+				})
+				status, err := reader.Status(st.within(serviceLimit))
+				st.must(err)
+				said := slices.Concat(status.Needs, status.Notes)
+				reported := func(line string) bool {
+					return strings.Contains(line, absent.Name) && strings.Contains(line, words)
+				}
+				if !kept || !slices.ContainsFunc(said, reported) {
+					t.Errorf("the write is kept: %t; the node has %q, and the status says %q", kept, namesOn(absent), said)
+				}
+			})
+		})
+	}
+}
+
+func (st *stage) workFor(d time.Duration) {
+	for i := range 4 {
+		st.put(fmt.Sprint("later", i), "written")
+		st.must(st.admin.Flush(st.within(serviceLimit), notes))
+		time.Sleep(d / 4)
+	}
+}
+
 // B464. Of three nodes one freezes, and a log rolls to the other two. At a power cut one of them goes back to before the roll, with etcd, and the other stays away.
-func TestBugASegmentThatOnlyTwoNodesCanKnowOfIsLost(t *testing.T) {
+func TestASegmentThatOnlyAnAbsentNodeKnowsOfIsKeptAndReported(t *testing.T) {
 	s := threeZones()
 	s.Stores = 3
-	onStage(t, s, func(st *stage) {
+	requireKeptOnReturn(t, s, "Nothing is deleted until", func(st *stage) (*node, func()) {
 		st.put("a", "old")
 		time.Sleep(5 * time.Second)
 		etcd, undo, thaw := st.CopyEtcd(), []func(){}, toEach(st.zoneOf(st.stores[1]), (*node).freeze)
@@ -84,31 +130,27 @@ func TestBugASegmentThatOnlyTwoNodesCanKnowOfIsLost(t *testing.T) {
 			st.put("b", "meets the frozen zone")
 			time.Sleep(100 * time.Millisecond)
 		}
-		st.put("a", "acknowledged")
-		toEach(st.zoneOf(st.stores[2]), switchOff)
+		st.put("a", unheardWrite)
+		boot := toEach(st.zoneOf(st.stores[2]), switchOff)
 		restore := toEach(st.nodes(), switchOff)
 		all(append(undo, thaw)...)()
 		st.restartEtcd(etcd)
 		restore()
-		if got, served := st.servedToANewClient("a"); served && got != "acknowledged" {
-			testkit.KnownBug(t, 464)("the row is served as %q", got)
-		}
+		return st.stores[2], boot
 	})
 }
 
 // B465. At a power cut two disks undo a write, and the third stays away.
-func TestBugTwoDisksThatUndoAWriteAreBelieved(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
+func TestAWriteThatTwoDisksUndoIsKeptAndReported(t *testing.T) {
+	requireKeptOnReturn(t, calm(), "more records of a log", func(st *stage) (*node, func()) {
 		st.put("a", "old")
 		time.Sleep(5 * time.Second)
 		undo := all(diskSnapshot(st.stores[0], false), diskSnapshot(st.stores[1], false))
 		mend := st.always(world.Lose, func(s world.Step) bool { return s.To == st.Etcd || s.What == "store.witness" })
-		st.put("a", "acknowledged")
-		st.stores[2].powerOff(nil)
+		st.put("a", unheardWrite)
+		boot := st.stores[2].powerOff(nil)
 		all(mend, undo, st.blackout(nil))()
-		if got, served := st.servedToANewClient("a"); served && got != "acknowledged" {
-			testkit.KnownBug(t, 465)("the row is served as %q", got)
-		}
+		return st.stores[2], boot
 	})
 }
 

@@ -71,6 +71,11 @@ func Run(
 	if why := clocks.Doubt(); why != "" {
 		c.problem("%s", why)
 	}
+	notes, err := k.DamagedNotes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.Problems = append(c.Problems, notes...)
 	if err := c.checkAllFiles(ctx, unserved); err != nil {
 		return nil, err
 	}

@@ -214,6 +214,7 @@ func (c *Collector) collect(ctx context.Context) error {
 }
 
 func (c *Collector) collectSpan(ctx context.Context, span replication.Span, round *wire.Collection, hold *holding, compacted bool) error {
+	view := c.Files.View()
 	listed, sizes, err := c.replicationMgr.List(ctx, span)
 	marked := time.Now()
 	var holdKnown bool
@@ -240,6 +241,7 @@ func (c *Collector) collectSpan(ctx context.Context, span replication.Span, roun
 		return err
 	}
 	c.noteLosses(span, sizes, needed.files)
+	c.replicationMgr.NoteNeeded(view, span, maps.Keys(needed.files))
 	c.notePurges(span, sizes, needed, compacted)
 	candidates = slices.DeleteFunc(candidates, func(f ids.File) bool {
 		_, live := needed.files[f]

@@ -17,6 +17,8 @@ type Leader struct {
 	Addr    string
 	Lease   kv.Lease
 	Version Version `json:",omitzero"`
+	// NotesDamaged is as in Condition. Only the records from Masters have it.
+	NotesDamaged bool `json:",omitzero"`
 }
 
 // Term is one master's time in charge. Its writes succeed only while it lasts.
@@ -78,6 +80,23 @@ func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr st
 // Masters returns, in order of name, those that lead or are waiting to.
 func (r *Registry) Masters(ctx context.Context) ([]Leader, error) {
 	return list[Leader](ctx, r, keyspace.MastersPrefix)
+}
+
+// SetNotesDamaged brings a running master's record up to date.
+func (r *Registry) SetNotesDamaged(ctx context.Context, master string, damaged bool) error {
+	key := keyspace.MastersPrefix + master
+	self, revision, err := get[Leader](ctx, r, key)
+	if err != nil || revision == 0 || self.NotesDamaged == damaged {
+		return err
+	}
+	self.NotesDamaged = damaged
+	op := put(key, self)
+	op.Lease = self.Lease
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: key, Revision: revision}}, op)
+	if err == nil && done == 0 {
+		err = errs.New(errs.Busy, "the record of master %q has changed meanwhile", master)
+	}
+	return err
 }
 
 // MirrorMasters follows Masters.

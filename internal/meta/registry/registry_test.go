@@ -73,7 +73,7 @@ func TestGoldenKeys(t *testing.T) {
 	check(term.PutSettings(ctx, wire.Settings{Automatic: true, TabletBytes: 1, MergeAfter: 2, CompactionBytesPerS: 3, Pushback: true}))
 	must(term.ChangeInstances(ctx, wire.InstancesChange{Add: []string{"fleet"}}))
 	check(r.PutCount(ctx, "a", 12))
-	check(term.AddVolumes(ctx, []Volume{{ID: 1, Stores: [Copies]string{"a", "b", "c"}, Former: "d"}}))
+	check(term.AddVolumes(ctx, []Volume{{ID: 1, Stores: [Copies]string{"a", "b", "c"}, Former: Names{"d"}}}))
 	rule := schema.Rule{Union: []schema.Rule{{MaxVersions: 2}, {MaxAge: time.Hour}}}
 	table := must(term.PutTable(ctx, Table{Stage: Ready, Table: schema.Table{ID: 9, Name: "t", Version: 1, Families: schema.Families{{Name: "f", Born: 1, Rule: rule}}}}))
 	must(term.CloseTable(ctx, table, []string{"f"}))

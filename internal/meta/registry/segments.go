@@ -22,6 +22,13 @@ type Holder struct {
 	Run Run
 }
 
+// WitnessFolder is a witness's disk and run when a segment began.
+type WitnessFolder struct {
+	Disk        string `json:",omitzero"`
+	Run         Run    `json:",omitzero"`
+	Unconfirmed bool   `json:",omitzero"`
+}
+
 // Segment is the record of one stretch of a log.
 type Segment struct {
 	File    ids.File
@@ -32,6 +39,8 @@ type Segment struct {
 	Unconfirmed [Copies]bool `json:",omitzero"`
 	// Witnesses names the storage nodes that the writer asks to keep notes of its progress.
 	Witnesses [Copies]string `json:",omitzero"`
+	// WitnessFolders says where each of those keeps them. Up to cluster version 6 it was always a confirmed folder, and was not recorded.
+	WitnessFolders [Copies]WitnessFolder `json:",omitzero"`
 	// OnlyNamed says that it asks no others. Earlier versions did, and nobody knows of a segment that was adopted.
 	OnlyNamed bool `json:",omitzero"`
 	// Masters says that those are too few, so it may ask the masters too, or go without.

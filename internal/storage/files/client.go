@@ -105,13 +105,19 @@ func (c *Client) publish(stores, running []registry.Store, volumes []registry.Vo
 			n = newNode(c, s)
 		}
 		n.update(runs[s.Run], s)
+		next.NotesDamaged = next.NotesDamaged || n.Condition().NotesDamaged
 		next.Nodes, byName[s.Name] = append(next.Nodes, n), n
 	}
 	next.Volumes = slices.Grow(next.Volumes, len(volumes))
 	for _, record := range volumes {
-		v := Volume{ID: record.ID, Former: byName[record.Former], Disks: record.Disks, Unstamped: record.Unstamped}
+		v := Volume{ID: record.ID, Disks: record.Disks, Unstamped: record.Unstamped}
 		for i, name := range record.Stores {
 			v.Nodes[i] = byName[name]
+		}
+		for _, name := range record.Former {
+			if n := byName[name]; n != nil {
+				v.Former = append(v.Former, n)
+			}
 		}
 		if !slices.Contains(v.Nodes[:], nil) { // Or else one mirror is ahead of the other.
 			next.Volumes = append(next.Volumes, v)

@@ -23,6 +23,8 @@ type View struct {
 	MaxWrite int64
 	// Spare is, while Full is set, about how many bytes logs could still take in the reserves of two nodes of a volume.
 	Spare int64
+	// NotesDamaged says that some running node has that in its condition.
+	NotesDamaged bool
 
 	meanFill int
 	standIns map[*Node]bool
@@ -119,7 +121,7 @@ func (v *View) weighRoom() {
 type Volume struct {
 	ID     ids.Volume
 	Nodes  [registry.Copies]*Node
-	Former *Node                   // Unless nil, it may have files that the others still lack.
+	Former []*Node                 // They may have files that the others still lack.
 	Disks  [registry.Copies]string // As in registry.Volume.
 	// Unstamped is as in registry.Volume.
 	Unstamped bool
@@ -133,19 +135,14 @@ func (v Volume) Record() registry.Volume {
 	for i, n := range v.Nodes {
 		record.Stores[i] = n.Name
 	}
-	if v.Former != nil {
-		record.Former = v.Former.Name
+	for _, n := range v.Former {
+		record.Former = append(record.Former, n.Name)
 	}
 	return record
 }
 
-// Keepers returns the nodes, and then the former one if there is any.
-func (v Volume) Keepers() []*Node {
-	if v.Former == nil {
-		return v.Nodes[:]
-	}
-	return append(v.Nodes[:], v.Former)
-}
+// Keepers returns the members, and then the former ones.
+func (v Volume) Keepers() []*Node { return append(v.Nodes[:], v.Former...) }
 
 // StandIns returns the members whose disks have changed, and have not been refilled with this volume's files since.
 func (v Volume) StandIns() []*Node { return standIns(v.Record(), v.Nodes[:]) }

@@ -90,3 +90,21 @@ func worst(problems []Problem) []Problem {
 	slices.SortStableFunc(problems, func(a, b Problem) int { return cmp.Compare(a.Sound, b.Sound) })
 	return problems[:min(len(problems), MaxProblems)]
 }
+
+// DamagedNotes returns a sentence for each running witness that cannot read its notes.
+func (rm *Manager) DamagedNotes(ctx context.Context) (found []string, _ error) {
+	masters, err := rm.term.Masters(ctx)
+	for _, m := range masters {
+		if m.NotesDamaged {
+			found = append(found, m.Name+damagedNotes)
+		}
+	}
+	for _, n := range rm.files.View().Nodes {
+		if n.Condition().NotesDamaged {
+			found = append(found, n.Name+damagedNotes)
+		}
+	}
+	return found, err
+}
+
+const damagedNotes = " has damaged notes as a witness of logs: they are removed once every log has moved on, and until then a recovery may wait"

@@ -27,7 +27,7 @@ var errNoCopy = errors.New("no node has a sound copy")
 // finding is what the latest round learned of a volume. Only its failures change, under Manager.mu.
 type finding struct {
 	members  [registry.Copies]*files.Node // The runs that it is true of.
-	former   *files.Node                  // The same.
+	former   []*files.Node                // The same.
 	heard    bool                         // Each node that may have its files has listed them, or is lost.
 	filled   [registry.Copies]bool        // As from filledMembers.
 	unsound  map[ids.File]bool            // Sorted files that were listed, but with no sound copy.
@@ -43,7 +43,9 @@ type finding struct {
 func (rm *Manager) findingOf(v files.Volume) *finding {
 	rm.mu.Lock()
 	defer rm.mu.Unlock()
-	if found := rm.findings[v.ID]; found != nil && found.members == v.Nodes && (v.Former == nil || found.former == v.Former) {
+	found := rm.findings[v.ID]
+	unlisted := func(n *files.Node) bool { return !slices.Contains(found.former, n) }
+	if found != nil && found.members == v.Nodes && !slices.ContainsFunc(v.Former, unlisted) {
 		return found
 	}
 	return nil

@@ -58,6 +58,7 @@ type Manager struct {
 	owed map[ids.Volume]int // Repairs still to do, for each volume that is being worked on.
 
 	findings        map[ids.Volume]*finding
+	needs           map[ids.Volume]*volumeNeeds // Never modified, only replaced.
 	damagedInBucket map[ids.File]bool
 }
 
@@ -66,6 +67,7 @@ type Manager struct {
 func New(term *registry.Term, fc *files.Client, lostAfter time.Duration, draining func(name string) bool, log *slog.Logger) *Manager {
 	rm := &Manager{term: term, files: fc, lostAfter: lostAfter, draining: draining, log: log, roundDue: notify.NewSignal(), owed: map[ids.Volume]int{}}
 	rm.findings, rm.damagedInBucket = map[ids.Volume]*finding{}, map[ids.File]bool{}
+	rm.needs = map[ids.Volume]*volumeNeeds{}
 	rm.latest.Store(new(usageReport))
 	rm.tails.Store(new([]registry.Tail))
 	rm.doomed.Store(new(map[ids.File]bool))

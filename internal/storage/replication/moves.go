@@ -59,7 +59,7 @@ func planMoves(places []place, volumes []load) []move {
 	for _, v := range volumes {
 		for _, name := range v.Stores {
 			p := m.byName[name]
-			p.bytes, p.volumes, p.busy = p.bytes+v.bytes, p.volumes+1, p.busy || v.Former != ""
+			p.bytes, p.volumes, p.busy = p.bytes+v.bytes, p.volumes+1, p.busy || m.moving(&v)
 		}
 	}
 	for i := range m.volumes {
@@ -68,6 +68,11 @@ func planMoves(places []place, volumes []load) []move {
 	m.evenOut()
 	m.shareOut()
 	return m.moves
+}
+
+// moving reports whether a volume has a former member that is not gone. One that is gone may stay in the record for long.
+func (m *mover) moving(v *load) bool {
+	return slices.ContainsFunc(v.Former, func(name string) bool { return !m.byName[name].gone })
 }
 
 // replaceGone leaves alone a volume with no member running. There is nothing to copy,
@@ -82,8 +87,8 @@ func (m *mover) replaceGone(v *load) {
 		}
 	}
 	for i, name := range v.Stores {
-		// One at a time, since readers turn to only one former member.
-		if m.byName[name].draining && v.Former == "" && m.replace(v, i) {
+		// One at a time, so that two members have the files.
+		if m.byName[name].draining && !m.moving(v) && m.replace(v, i) {
 			return
 		}
 	}
@@ -116,9 +121,7 @@ func (m *mover) fits(v *load, i int, p *place) bool {
 func (m *mover) swap(v *load, i int, to *place) {
 	before, from := v.Volume, m.byName[v.Stores[i]]
 	v.Stores[i] = to.name
-	if former := m.byName[v.Former]; former == nil || former == to || !former.running {
-		v.Former = from.name
-	}
+	v.Former = append(slices.DeleteFunc(slices.Clone(v.Former), func(name string) bool { return name == to.name }), from.name)
 	from.bytes, from.volumes = from.bytes-v.bytes, from.volumes-1
 	to.bytes, to.volumes = to.bytes+v.bytes, to.volumes+1
 	to.arriving, from.busy, to.busy = to.arriving+1, true, true
@@ -154,7 +157,7 @@ func (m *mover) handOver(from, to *place) {
 	for i := range m.volumes {
 		v := &m.volumes[i]
 		at := slices.Index(v.Stores[:], from.name)
-		if at < 0 || v.Former != "" || v.bytes == 0 || best != nil && v.bytes <= best.bytes || !m.fits(v, at, to) {
+		if at < 0 || m.moving(v) || v.bytes == 0 || best != nil && v.bytes <= best.bytes || !m.fits(v, at, to) {
 			continue
 		}
 		allAnswer := !slices.ContainsFunc(v.Stores[:], func(name string) bool { return m.byName[name].size == 0 })
@@ -190,7 +193,7 @@ func (m *mover) shareOut() {
 		var bestAt int
 		for i := range m.volumes {
 			v := &m.volumes[i]
-			if v.Former != "" || slices.ContainsFunc(v.Stores[:], func(name string) bool { return !open[name] }) {
+			if m.moving(v) || slices.ContainsFunc(v.Stores[:], func(name string) bool { return !open[name] }) {
 				continue
 			}
 			for at, name := range v.Stores {

@@ -50,7 +50,7 @@ func (f *fleet) step() []move {
 				}
 			}
 		}
-		if v := &f.volumes[m.to.ID-1]; len(domains) != registry.Copies || kept != registry.Copies-1 || v.Former != "" && v.Volume != m.from {
+		if v := &f.volumes[m.to.ID-1]; len(domains) != registry.Copies || kept != registry.Copies-1 || len(v.Former) > 0 && !v.Equal(m.from) {
 			f.Fatalf("%v becomes %v", m.from, m.to)
 		}
 		f.volumes[m.to.ID-1].Volume = m.to
@@ -64,7 +64,7 @@ func (f *fleet) settle() {
 			f.Fatal("the volumes never come to rest")
 		}
 		for i := range f.volumes {
-			f.volumes[i].Former = ""
+			f.volumes[i].Former = nil
 		}
 	}
 }
@@ -83,7 +83,7 @@ func TestLostNodeIsReplacedByManyOthers(t *testing.T) {
 	f.lose(7)
 	moves, workers := f.step(), map[string]bool{}
 	for _, m := range moves {
-		if at := slices.Index(m.from.Stores[:], "s7"); at >= 0 && m.to.Former == "s7" {
+		if at := slices.Index(m.from.Stores[:], "s7"); at >= 0 && slices.Contains(m.to.Former, "s7") {
 			workers[m.to.Stores[at]] = true
 		}
 	}

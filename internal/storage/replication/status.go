@@ -62,6 +62,9 @@ func (rm *Manager) report(to *wire.Status, view *files.View, sizes *usageReport,
 		} else if note != "" {
 			to.Need(n.Name + " " + note)
 		}
+		if n.Condition().NotesDamaged {
+			to.Tell(n.Name + damagedNotes)
+		}
 		reportFolder(to, n, suspends[n])
 		store := wire.StoreStatus{Name: n.Name, Domain: n.Domain, Addr: n.Addr, State: state, Up: state != "down" && state != "lost", Unconfirmed: n.Unconfirmed()}
 		if usage := sizes.usage[n.Name]; usage != nil {

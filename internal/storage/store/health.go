@@ -153,6 +153,7 @@ func (s *store) watchDisk(ctx context.Context) {
 func (s *store) condition(told registry.Condition) registry.Condition {
 	now := s.space()
 	c := registry.Condition{Full: now.full(told.Full), Fill: int(100 * now.used / max(now.size, now.used, 1))}
+	c.NotesDamaged = s.notes.Damaged()
 	if max(c.Fill-told.Fill, told.Fill-c.Fill) < fillStep {
 		c.Fill = told.Fill
 	}

@@ -78,9 +78,10 @@ func among(nodes []*files.Node, n *files.Node) bool {
 	return slices.ContainsFunc(nodes, func(other *files.Node) bool { return other.Name == n.Name })
 }
 
-// involves reports whether a node has a replica of the segment, or is named as its witness.
+// involves reports whether a node has a replica of the segment, or is named as its witness. The word of an
+// unconfirmed folder does not count against masters, so such a witness is left out.
 func (l *activeSegment) involves(n *files.Node) bool {
-	return among(l.nodes(), n) || slices.Contains(l.record.Witnesses[:], n.Name)
+	return among(l.nodes(), n) || slices.Contains(l.record.Witnesses[:], n.Name) && !n.Unconfirmed()
 }
 
 // inReach leaves out the nodes that both of two others say they cannot reach, or whose disks they find hanging.
@@ -98,7 +99,7 @@ func standInWitnesses(view *files.View, holders []*files.Node) (standIns []*file
 	fit, chosen := fitWitnesses(view), map[int]int{}
 	for _, i := range rand.Perm(len(view.Nodes)) {
 		n := view.Nodes[i]
-		if beside := besideWhich(holders, n); fit[n] && !among(holders, n) && beside != leftOut && chosen[beside] < standInsEach {
+		if beside := besideWhich(holders, n); fit[n] && !n.Unconfirmed() && !among(holders, n) && beside != leftOut && chosen[beside] < standInsEach {
 			standIns = append(standIns, n)
 			chosen[beside]++
 		}

@@ -39,6 +39,7 @@ func (w *Writer) keepRolling(open *activeSegment) {
 	defer timer.Stop()
 	var previous *activeSegment // Its third copy may still be catching up.
 	var closedAt time.Time
+	damage := damageWatch{masters: w.config.Masters, next: time.After(0)}
 	for view := w.config.Files.View(); open != nil; {
 		if pause, needed := w.nextReview(open, view, previous != nil); needed {
 			timer.Reset(pause)
@@ -46,13 +47,15 @@ func (w *Writer) keepRolling(open *activeSegment) {
 		select {
 		case <-w.review:
 		case <-timer.C:
+		case <-damage.changed:
+		case <-damage.next:
 		case <-view.Stale:
 		case <-w.ctx.Done():
 			return
 		}
 		view = w.config.Files.View()
 		w.endRest()
-		due := w.due(open)
+		due := damage.due(view) && !view.Full && view.MostHealthy() >= len(open.replicas) || w.due(open)
 		if previous != nil && (due || time.Since(closedAt) > stallAfter) {
 			previous.cancel() // Anything missing is left to a repair.
 			previous = nil

@@ -55,6 +55,7 @@ const (
 type witness struct {
 	rank   rank
 	name   string   // Of a namedNode.
+	disk   string   // The same.
 	beside int      // As from besideWhich, for a namedNode. Otherwise elsewhere.
 	relay  *replica // Nil, or the holder that tells the registry.
 	paced  bool     // Each call is a write to etcd.
@@ -84,18 +85,22 @@ func (w *Writer) appointWitnesses(l *activeSegment) {
 	}
 	for i, n := range l.chooseWitnesses(w.config.Files.View(), l.placement.seed) {
 		l.record.Witnesses[i] = n.Name
+		l.record.WitnessFolders[i] = registry.WitnessFolder{Disk: n.Disk, Run: n.Run, Unconfirmed: n.Unconfirmed()}
 		beside := elsewhere
 		if !seg.LeavesOut() {
 			beside = besideWhich(holders, n)
 		}
 		var calls atomic.Int64
 		l.witnesses = append(l.witnesses, &witness{
-			rank: namedNode, name: n.Name, beside: beside,
+			rank: namedNode, name: n.Name, disk: n.Disk, beside: beside,
 			call: func(ctx context.Context, now registry.Progress) error {
 				if calls.Add(1) <= rareWitnessCalls {
 					ctx = rpc.Rare(ctx)
 				}
-				return tell(ctx, cmp.Or(w.config.Files.View().Node(n.Name), n), now, true) // It may have restarted elsewhere.
+				if restarted := w.config.Files.View().Node(n.Name); restarted != nil && restarted.Disk == n.Disk { // A seal looks on no other disk.
+					return tell(ctx, restarted, now, true)
+				}
+				return tell(ctx, n, now, true)
 			},
 		})
 	}

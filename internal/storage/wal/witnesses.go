@@ -24,12 +24,12 @@ func besideWhich(holders []*files.Node, n *files.Node) int {
 	return slices.IndexFunc(holders, func(h *files.Node) bool { return h.Domain == n.Domain })
 }
 
-// fitWitnesses returns the nodes that run on confirmed folders, and are in some volume. One that is in none is being drained, and will not be there for a seal.
+// fitWitnesses returns the nodes that run, have sound notes and are in some volume. One that is in none is being drained, and will not be there for a seal.
 func fitWitnesses(view *files.View) map[*files.Node]bool {
 	fit := make(map[*files.Node]bool, len(view.Nodes))
 	for _, volume := range view.Volumes {
 		for _, n := range volume.Nodes {
-			fit[n] = n.Away() == 0 && !n.Unconfirmed()
+			fit[n] = n.Away() == 0 && !n.Behind() && !n.Condition().NotesDamaged
 		}
 	}
 	return fit
@@ -61,7 +61,17 @@ func (l *activeSegment) chooseWitnesses(view *files.View, seed uint64) []*files.
 	if l.leftOut != nil {
 		maps.DeleteFunc(fit, func(n *files.Node, _ bool) bool { return n.Domain == l.leftOut.Domain || !n.Answering() })
 	}
-	return chooseWitnesses(view, fit, l.nodes(), seed)
+	chosen := chooseWitnesses(view, fit, l.nodes(), seed)
+	if !slices.ContainsFunc(chosen, (*files.Node).Unconfirmed) {
+		return chosen
+	}
+	// An unconfirmed folder may be thrown away, so it is named only if the others are not enough.
+	maps.DeleteFunc(fit, func(n *files.Node, _ bool) bool { return n.Unconfirmed() })
+	confirmed := chooseWitnesses(view, fit, l.nodes(), seed)
+	if len(confirmed) >= len(chosen) || len(confirmed) > 0 && (l.leftOut != nil || besideWhich(l.nodes(), confirmed[0]) == elsewhere) {
+		return confirmed
+	}
+	return chosen
 }
 
 // covered returns up to where some witnesses answer for the records that one holder lacks. A note must be found though the whole
@@ -96,7 +106,7 @@ func mustHaveWitness(witnesses []*witness, laggard int) bool {
 	return enough(witnesses, laggard, func(wit *witness) bool { return wit.rank == namedNode && wit.beside != laggard })
 }
 
-// wantsOtherWitnesses reports whether a segment names a node that is unfit, for which a seal might
+// wantsOtherWitnesses reports whether a segment names a node that is unfit or has changed its disk, for which a seal might
 // wait in vain, or fewer than it could.
 func (l *activeSegment) wantsOtherWitnesses(view *files.View) bool {
 	if l.namesFit.Load() == view {
@@ -107,7 +117,7 @@ func (l *activeSegment) wantsOtherWitnesses(view *files.View) bool {
 		if wit.rank != namedNode {
 			continue
 		}
-		if !fit[view.Node(wit.name)] {
+		if n := view.Node(wit.name); !fit[n] || n.Disk != wit.disk {
 			return true
 		}
 		named++

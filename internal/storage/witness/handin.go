@@ -18,6 +18,8 @@ import (
 const (
 	// handInEvery spares the registry.
 	handInEvery = time.Second
+	// scrubEvery is how often notes are read back while any are held.
+	scrubEvery = 5 * time.Second
 	// handInTimeout keeps one call that is lost from holding up the next.
 	handInTimeout = 5 * time.Second
 	// handInAtOnce is how many notes are on their way together. If more are due, one listing is cheaper than a look-up for each.
@@ -136,7 +138,7 @@ func (b *Book) unreadMayMatter(ctx context.Context) bool {
 
 // KeepHandingIn calls HandIn whenever there are notes, until ctx ends.
 func (b *Book) KeepHandingIn(ctx context.Context) {
-	for ctx.Err() == nil {
+	for scrubbed := time.Now(); ctx.Err() == nil; {
 		select {
 		case <-b.noted:
 		case <-ctx.Done():
@@ -146,6 +148,9 @@ func (b *Book) KeepHandingIn(ctx context.Context) {
 		held, unread := b.outstanding()
 		if unread {
 			_ = b.load(ctx, !b.unreadMayMatter(ctx)) // Of reports the error.
+		}
+		if held && time.Since(scrubbed) >= scrubEvery {
+			scrubbed, _ = time.Now(), b.Scrub(ctx) // The disk's errors have been reported.
 		}
 		if held || unread {
 			b.noted.Raise()

@@ -157,3 +157,21 @@ func TestAPowerCutDuringANoteIsNoDoubt(t *testing.T) {
 		}
 	})
 }
+
+// B670.
+func TestBugNotesThatAreDamagedWhileHeldAreNotRewritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, reg := disk.NewMemory(), registry.New(memkv.New())
+		name := beginLog(t, reg)(1)
+		book := New(d.Mount(), reg, time.Hour, func(_ any, failures ...error) error { return errors.Join(failures...) })
+		must(t, book.Load(t.Context()))
+		must(t, book.Keep(t.Context(), name, progress{5, 5}))
+		d.Damage(func(_ string, data []byte) []byte { data[24] ^= 4; return data })
+		ctx, cancel := context.WithTimeout(t.Context(), 2*scrubEvery)
+		defer cancel()
+		book.KeepHandingIn(ctx)
+		if got, err := open(t, d.Mount()).Of(name); err != nil || got != (progress{5, 5}) {
+			t.Errorf("the next run finds %v, and the error %v", got, err)
+		}
+	})
+}

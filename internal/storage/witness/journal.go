@@ -134,10 +134,13 @@ func (j *journal) load(into notes, giveUp bool) (failures error) {
 			j.remove([]string{draftName})
 		} else if fmt.Sprintf(journalName, number) == e.Name {
 			j.number = max(j.number, number)
-			if err := j.read(e, into); err != nil && !giveUp {
-				failures = errors.Join(failures, fmt.Errorf("reading %s: %w", e.Name, err))
-			} else {
+			switch err := j.read(e, into); {
+			case err == nil:
 				j.names = slices.Insert(j.names, 0, e.Name)
+			case giveUp: // Durably, or the next run would be in doubt again.
+				failures = errors.Join(failures, j.failed(e.Name, j.folder.Remove(e.Name), j.folder.SyncNames()))
+			default:
+				failures = errors.Join(failures, fmt.Errorf("reading %s: %w", e.Name, err))
 			}
 		}
 	}
@@ -152,6 +155,11 @@ func (j *journal) read(e disk.Entry, into notes) error {
 	defer func() { _ = f.Close() }()
 	data, err := io.ReadAll(io.NewSectionReader(f, 0, e.Bytes))
 	return errors.Join(err, decode(data, into))
+}
+
+// sound reports whether the open file, if there is one, can be read back.
+func (j *journal) sound() bool {
+	return !j.open || j.read(disk.Entry{Name: j.names[len(j.names)-1], Bytes: j.size}, notes{}) == nil
 }
 
 // takes reports whether append may be called with a batch.

@@ -121,3 +121,24 @@ func (b *Book) Of(segment storefmt.Name) ([registry.Copies]int64, error) {
 	defer b.mu.Unlock()
 	return b.held[segment], b.unread
 }
+
+// Damaged reports whether some notes of earlier runs cannot be read. They are given up once every log has rolled twice.
+func (b *Book) Damaged() bool {
+	_, unread := b.outstanding()
+	return unread
+}
+
+// Scrub reads back the file that is being written. If that is damaged, it is replaced from memory.
+func (b *Book) Scrub(ctx context.Context) error {
+	if err := b.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer b.turn.Release(1)
+	if b.journal.sound() {
+		return nil
+	}
+	b.mu.Lock()
+	all := maps.Clone(b.held)
+	b.mu.Unlock()
+	return b.journal.replace(all)
+}
