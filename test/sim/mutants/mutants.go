@@ -241,12 +241,14 @@ var mutants = []mutant{
 	},
 	{
 		"read a backup's offsets after its rows", "internal/master/tables/backups.go",
-		"	if earlier, found := offsets[source.ID]", "	offsets, _ = t.ReadOffsets(ctx, func(ids.Table) bool { return true })\n	if earlier, found := offsets[source.ID]",
+		"	if earlier, found := offsets[source.ID]",
+		"	offsets, _ = t.ReadOffsets(ctx, func(ids.Table) bool { return true })\n	if earlier, found := offsets[source.ID]",
 		[]string{"TestEveryCopyHasKafkaOffsetsNoLaterThanItsRows"},
 	},
 	{
 		"read a point's offsets after its rows", "internal/master/offsitemgr/round.go",
-		"	for i, table := range point.Tables {", "	offsets, _ = m.Tables.ReadOffsets(ctx, func(ids.Table) bool { return true })\n	for i, table := range point.Tables {",
+		"	for i, table := range point.Tables {",
+		"	offsets, _ = m.Tables.ReadOffsets(ctx, func(ids.Table) bool { return true })\n	for i, table := range point.Tables {",
 		[]string{"TestEveryCopyHasKafkaOffsetsNoLaterThanItsRows"},
 	},
 	{
