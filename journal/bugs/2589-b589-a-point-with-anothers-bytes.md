@@ -12,7 +12,7 @@ The checksum shows that an object is whole, but not that it is the one of its na
 
 A point must have the `Ended` of its name, and a pin that of its original's. All stored points have that. A part now has the random number of its name. One that differs counts as damaged.
 
-Parts of 0.1.0 cannot be checked, nor can a pin by a collector that did not make it. Sorted files are [B592](2592-b592-a-file-with-anothers-bytes.md).
+Parts of 0.1.0 cannot be checked. A collector's check of a pin is [B720](2720-b720-a-collector-trusts-an-overwritten-pin.md). Sorted files are [B592](2592-b592-a-file-with-anothers-bytes.md).
 
 ## Test
 

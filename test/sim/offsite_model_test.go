@@ -96,7 +96,7 @@ func (s *sites) found(b *world.Bucket, from offsite.Choice, gap time.Duration) *
 	o := calm()
 	o.Masters, o.Servers, o.BufferBytes, o.seed = 1, 2, s.BufferBytes, s.seed
 	o.bucket, o.restoring, o.clusterID = b, restoring, fmt.Sprint("SITE", len(s.others)+2)
-	if restoring.Source.Pin = offsite.NewPin(o.clusterID); s.earlierPins {
+	if restoring.Source.Pin = offsite.NewPin(o.clusterID, restoring.Source.Original); s.earlierPins {
 		restoring.Source.Pin = "pins/" + o.clusterID + "-K2M7QX4A"
 	}
 	s.diary.add("FOUNDING %s FROM %s/%s", o.clusterID, from.URL, restoring.Source.Original)

@@ -139,3 +139,25 @@ func TestBugAFileWithAnOlderOnesBytesIsRead(t *testing.T) {
 		}
 	})
 }
+
+// B720. The old site knows nothing of the pin but its name.
+func TestBugACollectorTrustsAPinWithALaterPointsBytes(t *testing.T) {
+	t.Parallel()
+	simulateSites(t, calm(), shortHistory, func(s *sites) {
+		s.churn(6)
+		s.syncCopy()
+		site := s.found(s.bucket, offsite.Choice{URL: s.url}, 0)
+		fetch := site.withholdFiles()
+		site.must(site.awaitRestore())
+		s.churn(12)
+		pin := s.url + "/" + s.offsiteStatus().Pins[0]
+		sound := s.bucket.Objects(pin)[pin]
+		for range 12 { // A pin whose own objects have gone would stop the collector.
+			s.overwrite(strings.TrimPrefix(pin, s.url+"/"), pointsIn(s.bucket, s.url)[0].String())
+			s.churn(1)
+		}
+		s.bucket.Set(pin, sound)
+		fetch()
+		s.recorded.require(site, recordedTable, site.offsiteStatus().Restore.Point)
+	})
+}

@@ -56,7 +56,7 @@ func (a *app) unpinOffsiteCommand() *cobra.Command {
 		Long: `Delete a pin that 'tern offsite status' lists, so that its point can be collected.
 If the cluster that made it still runs, that loses whatever it has yet to fetch.
 It is refused while a point in the copy of that cluster needs the pin.`,
-		Example: "  tern offsite unpin pins/4DJQ7ZP2LRM6XWCVTN3BHKA5YE-K2M7QX4A-c",
+		Example: "  tern offsite unpin pins/4DJQ7ZP2LRM6XWCVTN3BHKA5YE-K2M7QX4A-at-1799398800000000-c",
 	}
 	force := cmd.Flags().Bool("force", false, forcePinUsage)
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -21,6 +22,8 @@ const (
 	pinsFolder = "pins/"
 	// claimMark is between the name of a pin and the rest of its claim's.
 	claimMark = ".for-"
+	// endedMark comes before the Ended of a pin's point, in its name.
+	endedMark = "-at-"
 	// claimedSuffix ends the name of a pin whose cluster writes claims.
 	claimedSuffix = "-c"
 )
@@ -28,9 +31,24 @@ const (
 // ErrNeeded says that a pin must stay.
 var ErrNeeded = errors.New("the copy is still needed")
 
-// NewPin returns a name for a pin of a cluster.
-func NewPin(cluster string) string {
-	return pinsFolder + cluster + "-" + rand.Text()[:8] + claimedSuffix
+// NewPin returns a name for a cluster's pin of a point, or of another pin. The name says when the point ended,
+// so that a collector, which knows only the name, keeps no other point's objects in its place.
+func NewPin(cluster, original string) string {
+	pin := pinsFolder + cluster + "-" + rand.Text()[:8]
+	if ended, known := endedOf(original); known {
+		pin += endedMark + strconv.FormatInt(ended, 10)
+	}
+	return pin + claimedSuffix
+}
+
+// endedOf takes the name of a point, a pin or a claim. A pin from before cluster version 7 does not tell.
+func endedOf(name string) (ended int64, known bool) {
+	if n, ok := parsePointName(name); ok {
+		return n.Ended, true
+	}
+	_, text, _ := strings.Cut(strings.TrimSuffix(PinOf(name), claimedSuffix), endedMark)
+	ended, err := strconv.ParseInt(text, 10, 64)
+	return ended, err == nil
 }
 
 // PredatesClaims reports whether points may name a pin although their copy has no claim beside it.

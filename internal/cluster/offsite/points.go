@@ -42,9 +42,9 @@ func parsePointName(name string) (n PointName, ok bool) {
 	return n, n.String() == name
 }
 
-// requireName fails if the name is that of another point. A pin's name tells nothing.
+// requireName fails if the name is that of another point, or of a pin of another.
 func (p *Point) requireName(name string) error {
-	if n, ok := parsePointName(name); ok && n.Ended != p.Ended {
+	if ended, known := endedOf(name); known && ended != p.Ended {
 		return errAnothers
 	}
 	return nil

@@ -65,7 +65,7 @@ func (m *Manager) openImport(ctx context.Context, source registry.Source) (_ *im
 		} else if here { // The folder may have had another URL then.
 			its.URL = source.URL
 		}
-		own := registry.Source{URL: its.URL, Original: its.Pin, Pin: offsite.NewPin(cluster), Parent: source.Volume, Was: its.Volume}
+		own := registry.Source{URL: its.URL, Original: its.Pin, Pin: offsite.NewPin(cluster, its.Pin), Parent: source.Volume, Was: its.Volume}
 		if i := slices.IndexFunc(known, func(s registry.Source) bool { return s.Parent == own.Parent && s.Was == own.Was }); i >= 0 {
 			own = known[i]
 		} else if own, err = m.AsLeader.AddSource(ctx, own); err != nil {

@@ -209,7 +209,8 @@ func (m *Manager) RestoreTable(ctx context.Context, request *wire.RestoreFromPoi
 	if !request.KeepRules {
 		table = table.WithoutRules()
 	}
-	volume, err := m.importTable(ctx, registry.Source{URL: folder.URL, Original: name.String(), Pin: offsite.NewPin(point.Cluster)}, point.Tables[i], table)
+	source := registry.Source{URL: folder.URL, Original: name.String(), Pin: offsite.NewPin(point.Cluster, name.String())}
+	volume, err := m.importTable(ctx, source, point.Tables[i], table)
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func (o *Origin) addTo(order *request) (err error) {
 		return nil
 	}
 	order.Restoring = new(o.restoring)
-	order.Restoring.Source.Pin = offsite.NewPin(order.Cluster)
+	order.Restoring.Source.Pin = offsite.NewPin(order.Cluster, order.Restoring.Source.Original)
 	if old := o.restoring.Source.Origin.Instances; o.AdoptInstances {
 		order.Instances, err = order.Instances.Changed(wire.InstancesChange{Add: old.Names, Any: new(old.Any || order.Instances.Any)})
 	}
