@@ -43,6 +43,7 @@ func TestBugASecondSessionForATopicIsRefused(t *testing.T) {
 		mosquitto.commandFor(flags + "fleet/+/state --standby"),
 		mosquitto.commandFor(flags + "fleet/+/state --key {DEVICE:text}#{time:time}"),
 		mosquitto.commandFor(flags + "fleet/{id}/state --key {id}#{time}"),
+		mosquitto.commandFor(flags + "fleet/truck/state --key truck#{time}"),
 		mosquitto.commandFor("--family r --topic fleet/#"),
 		newLink(t, mosquitto).command(flags + "fleet/#"),
 		other.commandFor(flags + "fleet/#"), // Nothing shows that it is another broker.

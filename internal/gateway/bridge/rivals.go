@@ -21,15 +21,41 @@ var (
 	layoutParts   = regexp.MustCompile(`(?s)^key (.*), time .*` + beforeFamily + `(.*)$`)
 )
 
+// In a shape, these stand for the field of the whole topic and for any other.
+const topicMark, fieldMark = "{/}", "{}"
+
 // shapeOf returns what is left of a layout without the names of its fields. One value can have many names, as a level of the topic or in the JSON.
 func shapeOf(layout string) string {
-	return templateField.ReplaceAllString(layoutParts.ReplaceAllString(layout, "$1"+beforeFamily+"$2"), "{$1}")
+	return templateField.ReplaceAllStringFunc(layoutParts.ReplaceAllString(layout, "$1"+beforeFamily+"$2"), func(field string) string {
+		if strings.HasPrefix(field, "{@topic") {
+			return topicMark
+		}
+		return templateField.ReplaceAllString(field, "{$1}")
+	})
 }
 
 // overlaps reports whether two sessions may get one message, and make the same cells of it.
 // Their brokers play no part, since one may have many addresses.
 func (s subscription) overlaps(other subscription) bool {
-	return slices.ContainsFunc(other.Filters, s.Filters.match) && shapeOf(s.Mapping) == shapeOf(other.Mapping)
+	return slices.ContainsFunc(other.Filters, s.Filters.match) && (s.maySpell(other) || other.maySpell(s))
+}
+
+// maySpell reports whether a session's fields may yield another's shape. That may spell the topic out, as fleet/{device} does for {@topic}.
+// It may also have a level as plain text, if only its own filters fix that level.
+func (s subscription) maySpell(other subscription) bool {
+	anyOf := func(texts []string) string {
+		pattern := `(?:\{/?\}`
+		for _, text := range texts {
+			pattern += "|" + regexp.QuoteMeta(text)
+		}
+		return pattern + ")"
+	}
+	own, others := s.Filters.fixedLevels(), other.Filters.fixedLevels()
+	level := anyOf(slices.Concat(own, others))
+	field := anyOf(slices.DeleteFunc(others, func(text string) bool { return slices.Contains(own, text) }))
+	fields := strings.NewReplacer(regexp.QuoteMeta(topicMark), level+"(?:/"+level+")*", regexp.QuoteMeta(fieldMark), field)
+	matches, err := regexp.MatchString("^"+fields.Replace(regexp.QuoteMeta(shapeOf(s.Mapping)))+"$", shapeOf(other.Mapping))
+	return matches || err != nil // The pattern is too large, so nothing shows that the cells differ.
 }
 
 // howToResume is advice for whoever has not given a session's name.

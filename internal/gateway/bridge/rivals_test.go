@@ -47,3 +47,31 @@ func TestLayoutsThatMayMakeTheSameCellsHaveOneShape(t *testing.T) {
 		testkit.Equal(t, layout, shapeOf(layout) == shape, same)
 	}
 }
+
+// B721.
+func TestBugAKeyThatSpellsTheTopicOutIsARival(t *testing.T) {
+	session := func(filter, key string) subscription {
+		return subscription{Filters: filters{filter}, Mapping: "key " + key + "#{time}, time time, family r"}
+	}
+	for _, c := range []struct {
+		a, b   subscription
+		rivals bool
+	}{
+		{session("fleet/+", "{@topic}"), session("fleet/+", "fleet/{device}"), true},
+		{session("#", "{@topic:text}"), session("Fleet/+/+", "fleet/{site}/{device}"), true},
+		{session("+/+", "{@topic}"), session("+/+", "{site}/{device}"), true},
+		{session("fleet/+", "{@topic}"), session("fleet/+", "{device}"), true},
+		{session("+/+", "{site}#{device}"), session("north/+", "north#{device}"), true},
+		{session("fleet/#", "{device}"), session("fleet/a.b", "a.b"), true},
+		{session("fleet/\xff", "{device}"), session("fleet/+", "by-site#{site}"), false},
+		{session("fleet/#", "{device}"), session("fleet/a.b", "a-b"), false},
+		{session("fleet/+", "{device}"), session("fleet/+", "fleet/{device}"), false},
+		{session("fleet/+", "{site}#{device}"), session("fleet/+", "fleet#{device}"), false},
+		{session("#", "{@topic}"), session("fleet/+", "by-site/{site}"), false},
+		{session("#", "{@topic}"), session("fleet/+", "{site}#{device}"), false},
+	} {
+		if c.a.overlaps(c.b) != c.rivals || c.b.overlaps(c.a) != c.rivals {
+			t.Errorf("%v and %v are rivals: want %t", c.a, c.b, c.rivals)
+		}
+	}
+}

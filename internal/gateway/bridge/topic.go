@@ -63,6 +63,12 @@ func (fs filters) match(other string) bool {
 	return slices.ContainsFunc(fs, func(filter string) bool { return overlap(filter, other) })
 }
 
+// fixedLevels returns those that are no wildcards, in lower case as a layout has them.
+func (fs filters) fixedLevels() []string {
+	levels := strings.Split(strings.ToLower(strings.Join(fs, "/")), "/")
+	return slices.DeleteFunc(levels, func(level string) bool { return level == "+" || level == "#" })
+}
+
 func overlap(a, b string) bool {
 	if strings.HasPrefix(a, "$") != strings.HasPrefix(b, "$") { // No wildcard stands for a first level that begins with $.
 		return false
