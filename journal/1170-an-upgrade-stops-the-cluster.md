@@ -47,7 +47,7 @@ CI builds one program for each of the six versions. It no longer builds 7b6468c,
 | `TestAStorageNodeOfVersion3ThatSleptThroughTheRollKeepsSoundCopies` | `TestNodesThatSleptThroughAnUpgradeFrom5206ee07` |
 | `TestBugTheVersionRisesBesideAPausedMasterOfVersion3`, `TestBugALongPausedMasterOfVersion3LeadsAfterTheUpgrade`, `TestBugOnlyADirectRiseBarsEarlierMasters` | `TestAnUpgradeWithAnOutsideEtcdFrom7329fbd1` and `TestAnUpgradeWithAnOutsideEtcdFrom5206ee07`, which wake a frozen master |
 | `TestTheOldRollingStepsFrom7b6468c`, `TestNodesThatSleptThroughAnUpgradeFrom7b6468c`, `TestAnUpgradeWithAnOutsideEtcdFrom7b6468c`, `TestUpgradeAfterACrashOf7b6468c`, `TestUpgradeOfAFleetFrom7b6468c`, `TestUpgradeWithABucketFrom7b6468c`, `TestUpgradeKilledAtEveryStepFrom7b6468c`, `TestUpgradeOfTernUpFrom7b6468c` | The same with 5206ee07. 54a231f has the folders without places, and 82e4e8d6 the formats of version 2. |
-| `TestTheNextVersionRollsIn`, `TestWhichNodesHoldTheVersionBack`, `TestBlocksKeepTheirFirstFormatWhileAnEarlierNodeMayReadThem`, `TestBugNoProtectionIsConfirmedThatAnEarlierNodeWouldIgnore`, `TestBugATokenThatMayOnlyWriteDeletesInAClusterOfVersion5`, the promise check's `-from` | No mixed cluster exists. |
+| `TestTheNextVersionRollsIn`, `TestWhichNodesHoldTheVersionBack`, `TestAReductionNamesAServerThatIsTooOldForIt`, `TestRenamedFieldsKeepTheirKeysOnTheWire`, `TestBlocksKeepTheirFirstFormatWhileAnEarlierNodeMayReadThem`, `TestBugNoProtectionIsConfirmedThatAnEarlierNodeWouldIgnore`, `TestBugATokenThatMayOnlyWriteDeletesInAClusterOfVersion5`, the promise check's `-from` | No mixed cluster exists. |
 | `TestALongPauseIsASilenceInVersion4`, `TestADeathBetweenTwoReadingsDelaysNoExpiry`, `TestAFollowerTellsOfTimeThatItMissed` | They tested the judge's modes of versions 3 and 4. `TestADeathDelaysCellsByTheTimeFromTheLastWordToTheLastWrite` has today's rule. |
 
 ## Wrong guesses

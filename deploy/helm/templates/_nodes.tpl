@@ -20,6 +20,9 @@ spec:
   podManagementPolicy: Parallel # No node is ready until others run.
   updateStrategy: # A node with data restarts only after 'tern safe-to-stop', which Kubernetes cannot ask.
     type: {{ eq .role "server" | ternary "RollingUpdate" "OnDelete" }}
+    {{- if eq .role "server" }}
+    rollingUpdate: {partition: 0} # Without it, a pod that is deleted during a rollout may return with the old image.
+    {{- end }}
   selector:
     matchLabels: {{ toJson $labels }}
   template:

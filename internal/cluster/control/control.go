@@ -135,7 +135,7 @@ type OpenRequest struct {
 	// Plan is nil if there is nothing to replay. Otherwise all of Rows point to
 	// the plan's log, and are its assignments to WorkerIndex.
 	Plan        *replay.Plan
-	WorkerIndex int `cbor:"Heir"`
+	WorkerIndex int
 	// Watermark is no older than that of the rows' last owner. If it is nil, the server asks etcd.
 	Watermark *registry.Watermark `cbor:",omitempty"`
 }
@@ -175,7 +175,7 @@ type Order struct {
 	// Version, unless it is zero, keeps a DropRows from a tablet that has a later version of the table.
 	Version uint64 `cbor:",omitempty"`
 	// Validity says until when a DropRows may be applied, if its client has set a late.Limit.
-	Validity *late.Validity `cbor:"Terms,omitempty"`
+	Validity *late.Validity `cbor:",omitempty"`
 	// To is the next server of the tablets of a Release, if they have one. It opens them under Table.
 	To wire.Owner `cbor:",omitzero"`
 	// Direct has the owner hand the tablets over to To itself, so that they wait for no master. It says errs.Unreachable

@@ -73,11 +73,11 @@ func (l *Ledger) NeedsFlush(table ids.Table) bool {
 
 // Usage returns what the server is to report. It forgets the accounts that are not in use.
 func (l *Ledger) Usage(measure func(ids.Table) Holding) Usage {
-	u := Usage{Tokens: map[string]Demand{}, Tables: map[ids.Table]int64{}, Holdings: map[ids.Table]Holding{}, Ruled: map[ids.Table]int64{}}
+	u := Usage{Tokens: map[string]Demand{}, Holdings: map[ids.Table]Holding{}, Ruled: map[ids.Table]int64{}}
 	for table, size := range l.ruled().Tables {
 		u.Ruled[table] = size.Bytes
 		if h := measure(table); h != (Holding{}) {
-			u.Tables[table], u.Holdings[table] = h.Bytes, h
+			u.Holdings[table] = h
 		}
 	}
 	for name, b := range l.accounts.Range {

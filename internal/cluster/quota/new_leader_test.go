@@ -14,7 +14,7 @@ func TestBugATableShrinksIfTheLeaderChangesWhileATabletIsAway(t *testing.T) {
 	for bytes, tablet := range map[int64]keys.Range{15: {End: []byte("m")}, 16: {Start: []byte("m")}} {
 		var h Holding
 		h.Add(tablet, bytes, 0)
-		usage = append(usage, Usage{Tables: map[ids.Table]int64{7: h.Bytes}, Holdings: map[ids.Table]Holding{7: h}})
+		usage = append(usage, Usage{Holdings: map[ids.Table]Holding{7: h}})
 	}
 	limits := map[ids.Table]int64{7: 20}
 	var survivor Ledger

@@ -13,9 +13,8 @@ import (
 
 // Usage is what one server reports.
 type Usage struct {
-	Tokens map[string]Demand   `cbor:",omitempty"` // By identity, those with limits that it has seen lately.
-	Tables map[ids.Table]int64 `cbor:",omitempty"` // The bytes in its files of those in Ruling.Tables.
-	// Holdings says more of the same tables.
+	Tokens map[string]Demand `cbor:",omitempty"` // By identity, those with limits that it has seen lately.
+	// Holdings has what the server holds of those in Ruling.Tables.
 	Holdings map[ids.Table]Holding `cbor:",omitempty"`
 	// Ruled has the Bytes of each table in the server's ruling, for a new leader.
 	Ruled map[ids.Table]int64 `cbor:",omitempty"`
@@ -75,9 +74,9 @@ func Rule(servers []Usage, limits, stored map[ids.Table]int64, last *Ruling) *Ru
 		for token, d := range usage.Tokens {
 			demands[token] = append(demands[token], d)
 		}
-		for table, n := range usage.Tables {
-			sum, h := sums[table], usage.Holdings[table]
-			sums[table] = Holding{sum.Bytes + n, sum.Unflushed + h.Unflushed, sum.Coverage + h.Coverage}
+		for table, h := range usage.Holdings {
+			sum := sums[table]
+			sums[table] = Holding{sum.Bytes + h.Bytes, sum.Unflushed + h.Unflushed, sum.Coverage + h.Coverage}
 		}
 	}
 	for token, all := range demands {

@@ -148,7 +148,7 @@ func TestATableDoesNotShrinkWhileATabletIsAway(t *testing.T) {
 			for i, tablet := range []keys.Range{{End: []byte("m")}, {Start: []byte("m")}}[:len(sizes)] {
 				var h Holding
 				h.Add(tablet, sizes[i], 0)
-				usage = append(usage, Usage{Tables: map[ids.Table]int64{7: h.Bytes}, Holdings: map[ids.Table]Holding{7: h}})
+				usage = append(usage, Usage{Holdings: map[ids.Table]Holding{7: h}})
 			}
 			if ruling = Rule(usage, map[ids.Table]int64{7: 20}, stored, ruling); ruling.Tables[7].Bytes != want {
 				t.Errorf("%s, the table has %d bytes, not %d", what, ruling.Tables[7].Bytes, want)

@@ -14,8 +14,8 @@ import (
 type Plan struct {
 	ID          string // Chosen at random.
 	Segments    []wal.Segment
-	Workers     []string     `cbor:"Heirs"` // Their addresses.
-	Assignments []Assignment `cbor:"Bequests"`
+	Workers     []string // Their addresses.
+	Assignments []Assignment
 }
 
 // Assignment is one tablet of a Plan.

@@ -32,10 +32,10 @@ const (
 
 // Request names a plan, and for Fetch one of its pieces.
 type Request struct {
-	Group       ids.TabletGroup `cbor:"Lane"`
+	Group       ids.TabletGroup
 	Plan        string
 	Segment     int
-	WorkerIndex int `cbor:"Heir"`
+	WorkerIndex int
 	// Held, in Attend, says that the caller holds the server's piece of Segment.
 	Held bool `cbor:",omitempty"`
 }

@@ -30,7 +30,7 @@ func (j *judge) allowForDelay(id ids.Incarnation, its clock.Standing, answered i
 	d := j.doubts[id]
 	unproven := max(answered-its.Run, its.Ahead)
 	gained := max(its.Gained-max(its.Settled, d.gained), its.Pushed)
-	if its.Lapse != nil && unproven > covered { // A server of cluster version 5 tells only of this.
+	if its.Lapse != nil && unproven > covered { // It has found a pause, and is still behind.
 		gained = max(gained, its.Lapse.By)
 	}
 	l := clock.Lapse{From: j.heard[id] - covered, To: answered, By: max(answered-its.Run+gained, unproven) - covered}

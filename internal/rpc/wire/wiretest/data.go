@@ -23,7 +23,7 @@ func (c *Cluster) write(addr string, r *wire.WriteRequest) (*wire.WriteReply, er
 	if len(r.Entries) == 0 {
 		r.Entries = slices.Repeat([]int{1}, cells.Len())
 	}
-	if slices.Min(r.Entries) < 1 { // As 7b6468c and 54a231f do.
+	if slices.Min(r.Entries) < 1 { // The fake has no places.
 		return nil, errs.New(errs.Invalid, "malformed write")
 	}
 	reply, verdicts, from := new(wire.WriteReply), map[string]error{}, 0
