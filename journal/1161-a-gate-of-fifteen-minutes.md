@@ -34,6 +34,10 @@ Every test still runs without the detector, with its own limits and checks, and 
 The seven longest simulations are cut into 64 jobs. `compat` has a set of eight cores to itself, and no longer the machine. `.ci/run -quick test` leaves out what took over 15 s or 6 CPU seconds.
 The model gives 23,200 CPU seconds in all, of which 500 are the seeded runtime's two builds from a cold cache.
 
+On the seeded runtime all 80 planted bugs were caught, and the control passed. Each may still use up to 2,048 schedules, so this does not show that the gate's own 512 would catch every one.
+That took 3,240 CPU seconds on four crowded cores, with a cold build, against the 2,435 in the model. Both tests of the quota failed, with "database space exceeded", once the member's own compaction was turned off.
+The two parts of `compat` that have tight limits passed once on four cores, while a search ran there on idle time.
+
 `TestAJobThatNeedsQuietRunsLastAndAlone` is deleted with the class of jobs that it tested. `TestAJobThatAsksForItsOwnCoresHasThem` covers what `compat` has now.
 
 ## Wrong guesses
