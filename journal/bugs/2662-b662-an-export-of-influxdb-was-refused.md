@@ -11,7 +11,7 @@ That line has as many fields as the header, and a digit in the time's place: `da
 ## Fix
 
 A line that begins with one of the three words is passed over anywhere, if the header's first field has no name. That is no guess: a value without a name could never be stored.
-The values of `#default` are not applied, so an empty field makes no cell, as in any CSV file. A later table with other columns is still a second header, and an error table makes bad lines.
+The values of `#default` are not applied, so an empty field makes no cell, as in any CSV file (B734 has since made that a bad line). A later table with other columns is still a second header, and an error table makes bad lines.
 
 ## Test
 

@@ -14,7 +14,7 @@ import (
 var (
 	decimalComma = regexp.MustCompile(`^[-+]?(\d+|\d{1,3}(` + groupMark + `\d{3})+),\d+([eE][-+]?\d+)?$`)
 	wholeGroups  = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(` + groupMark + `\d{3})+$`)
-	monthAndYear = regexp.MustCompile(`^(0?[1-9]|1[0-2])\.(19|20)\d\d$`)
+	monthAndYear = regexp.MustCompile(`^0{0,2}([1-9]|1[0-2])\.(19|20)\d\d$`)
 	ungrouped    = strings.NewReplacer(".", "", " ", "", "\u00a0", "", "\u202f", "", "'", "", "’", "", ",", ".")
 )
 
@@ -97,7 +97,7 @@ func markOf(text []byte) mark {
 	switch {
 	case bytes.IndexByte(text, ',') >= 0 && decimalComma.Match(text):
 		return sureComma
-	case point < 0 || slices.ContainsFunc(text, func(c byte) bool { return !isDigit(c) && c != '.' && c != '-' && c != '+' }):
+	case point < 0 || slices.ContainsFunc(bytes.TrimLeft(text, "+-"), func(c byte) bool { return !isDigit(c) && c != '.' }):
 		return 0
 	case bytes.LastIndexByte(text, '.') == point:
 		if whole := bytes.TrimLeft(text[:point], "+-"); len(text)-point == len(".234") && len(whole) > 0 && len(whole) <= 3 && whole[0] != '0' {
@@ -120,7 +120,7 @@ func isAddress(text []byte) bool {
 type decimalMarks struct {
 	anywhere mark
 	byField  map[string]mark
-	// whole, unless it is nil, returns the marks of the whole file, or nil if those cannot be had.
+	// whole, unless it is nil, returns the marks of the whole file, or nil if it has a decimal comma or cannot be read.
 	whole func() *decimalMarks
 }
 
@@ -136,18 +136,19 @@ func fractionOf(n markedNumber) mark {
 	return 0
 }
 
-// fileSettles reports whether the whole file shows that the point in a column's 1.234 is a decimal point. It must have no decimal comma.
-// Another column counts only by a long fraction, and not for a column that has a number such as 987, which is how thousands look.
+// fileSettles reports whether the whole file shows that the point in a column's 1.234 is a decimal point.
+// Another column counts only by a long fraction, and not for a column that has a number such as 987, which is how thousands look,
+// or in a file that has one such as 1.234.567.
 func (m *decimalMarks) fileSettles(field []byte) bool {
 	if m.whole == nil {
 		return false
 	}
 	file := m.whole()
-	if file == nil || file.anywhere&sureComma != 0 {
+	if file == nil {
 		return false
 	}
 	column := file.byField[string(field)]
-	return column&pointGroups == 0 && (column&surePoint != 0 || file.anywhere&longFraction != 0 && column&noFraction == 0)
+	return column&pointGroups == 0 && (column&surePoint != 0 || file.anywhere&(longFraction|pointGroups) == longFraction && column&noFraction == 0)
 }
 
 // judge must be given the lines in order. A number such as 1.234 is bad unless its own column, or the whole file, bears out how it was read.

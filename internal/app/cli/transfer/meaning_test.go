@@ -280,3 +280,31 @@ func TestBugAShortLineIsBadByItself(t *testing.T) {
 		meaning{text: "id,a,b\nbus-1,1,2\nunit,heat\ntruck-2,3\n", key: "{id}", values: "1|2", cause: "2 fields"},
 	)
 }
+
+// B733.
+func TestBugOnlyANumberShowsADecimalPointAndAnyDecimalCommaCounts(t *testing.T) {
+	const doubt, first = "2: the point in 12.600", "id\tkm\tother\na\t12.600\t"
+	newRig(t).checkMeanings(
+		meaning{text: first + "030-1234.567\n", key: "{id}", cause: doubt},
+		meaning{text: first + "001.2027\n", key: "{id}", cause: doubt},
+		meaning{text: "id\tkm\na\t12.600\nb\t500-1.000\n", key: "{id}", values: "500-1.000", cause: doubt},
+		meaning{text: first + "52.50001\nb\t\t12.600.000\n", key: "{id}", values: "12.600.000", cause: doubt},
+		meaning{text: first + "52.50001\nb\t\t40,5 l\n", key: "{id}", values: "40,5 l", cause: doubt},
+		meaning{text: first + "52.50001\r\nb\t\t\"€ 1.200,50\"\r\n", key: "{id}", values: "€ 1.200,50", cause: doubt},
+		meaning{text: first + "52.50001\nb\t12.600,5\n", key: "{id}", cause: doubt},
+		meaning{text: first + "52.50001\nid\tother\tkm\nb\t52.50001\t12.600,5\n", key: "{id}", cause: doubt},
+		meaning{text: first + "-52.50001\nb\t\t[1,2]\nc\t\t52.5,13.4\nd\t\tExit 5, 10\n", key: "{id}", values: "12.600|-52.50001|[1,2]|52.5,13.4|Exit 5, 10"},
+	)
+}
+
+// B734.
+func TestBugAValueThatOnlyInfluxDBsDefaultsHaveIsNotDroppedInSilence(t *testing.T) {
+	const header, none, some = ",result,table,_value,region\n", "#default,_result,,,\n", "#default,_result,,,eu\n"
+	const cause = "the line #default gives one"
+	newRig(t).checkMeanings(
+		meaning{text: some + header + ",,0,61,\n,,1,62,us\n,,2,,us\n", key: "{table}", values: "62|us|us", cause: "3: field 5 has no value, and " + cause},
+		meaning{text: some + header + ",,0,61,\n", key: "{table}", allData: true, cause: cause},
+		meaning{text: none + header + ",,0,61,\n\n" + some + header + ",,1,62,\n", key: "{table}", values: "61", cause: cause},
+		meaning{text: some + header + "\n" + none + header + ",,1,62,\n", key: "{table}", values: "62"},
+	)
+}

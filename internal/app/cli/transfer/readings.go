@@ -162,6 +162,9 @@ func (h *readingsHeader) passOver(above []numberedLine, note func(string)) error
 	for _, line := range above {
 		fields, _ := h.dialect.appendFields(nil, bytes.Clone(line.text))
 		if h.isAnnotation(fields) {
+			if given, ok := defaultsIn(fields); ok {
+				h.dialect.defaults = given
+			}
 			continue
 		}
 		if len(fields) == len(h.names) && !isTitle(bytes.TrimRight(line.text, separators+` "`)) && (h.timeAt < 0 || hasDigitAt(fields, h.timeAt)) {
@@ -171,13 +174,6 @@ func (h *readingsHeader) passOver(above []numberedLine, note func(string)) error
 	}
 	return nil
 }
-
-// isAnnotation reports whether a line is one of those that InfluxDB puts above each table. It cannot be a reading, since its first field has no name.
-func (h *readingsHeader) isAnnotation(fields [][]byte) bool {
-	return len(h.names[0]) == 0 && len(fields) > 0 && slices.Contains(annotations, string(bytes.TrimSpace(fields[0])))
-}
-
-var annotations = []string{"#group", "#datatype", "#default"}
 
 // nameColumns makes the names the same however a spreadsheet or a database has capitalised them.
 func (h *readingsHeader) nameColumns(note func(string)) (err error) {
@@ -222,6 +218,9 @@ func (h *readingsHeader) parse(e *entries, record []byte) (key []byte, err error
 	for i, value := range e.fields {
 		if len(value) == 0 { // Also in quotes, which some programs put around every field.
 			value = nil
+			if i > 0 && len(h.names[0]) == 0 && string(h.names[i]) != queryName {
+				e.line.gaps = append(e.line.gaps, i)
+			}
 		} else if len(h.names[i]) == 0 {
 			return nil, fmt.Errorf("field %d has a value, and no name in the header: name it or, if it numbers the rows as pandas and R do, leave it out", i+1)
 		}
@@ -241,6 +240,9 @@ func (h *readingsHeader) checkFields(e *entries) error {
 	case !slices.ContainsFunc(fields, func(f []byte) bool { return len(bytes.TrimSpace(f)) > 0 }):
 		return errEmptyRow
 	case h.isAnnotation(fields):
+		if given, ok := defaultsIn(fields); ok {
+			return given
+		}
 		return errAnnotation
 	case slices.EqualFunc(fields, h.names, h.repeatsName):
 		return errSameHeader

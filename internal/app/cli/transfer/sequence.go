@@ -36,6 +36,7 @@ type sequence struct {
 	timingLine  int64
 	columns     columns
 	marks       decimalMarks
+	defaults    defaults
 }
 
 // judge must be given the chunks in order.
@@ -45,6 +46,7 @@ func (s *sequence) judge(e *entries) {
 		if !s.otherHeader {
 			s.columns.judge(l)
 			s.marks.judge(l)
+			s.defaults.judge(l)
 		}
 		switch {
 		case l.why == nil && !s.otherHeader:

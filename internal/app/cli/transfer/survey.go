@@ -1,22 +1,25 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"sync"
+	"unicode"
 )
 
 // newSequence lets a file with tabs or bars be surveyed, once, if a number such as 12.600 is in doubt.
 // Semicolons are the mark of a country with a decimal comma, so there only a column's earlier lines count.
 func (im *Import) newSequence(ctx context.Context, d dialect, blank entries) (s sequence) {
+	s.defaults = d.defaults
 	if im.reread != nil && (d.separator == '\t' || d.separator == '|') {
 		s.marks.whole = sync.OnceValue(func() *decimalMarks { return im.survey(ctx, blank) })
 	}
 	return s
 }
 
-// survey reads the file again for its decimal marks, up to its end or its first decimal comma. It returns nil if it cannot.
+// survey reads the file again for its decimal marks. It returns nil if it cannot, or if any line has a decimal comma.
 func (im *Import) survey(ctx context.Context, blank entries) *decimalMarks {
 	in := im.reread()
 	defer func() { _ = in.Close() }()
@@ -27,11 +30,11 @@ func (im *Import) survey(ctx context.Context, blank entries) *decimalMarks {
 		return nil
 	}
 	var order sequence
-	for order.marks.anywhere&sureComma == 0 {
+	for {
 		lines, records, err := text.cut(chunkBytes)
 		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
+			return &order.marks
+		} else if err != nil || text.dialect.hasDecimalComma(lines) {
 			return nil
 		}
 		e := blank
@@ -39,5 +42,20 @@ func (im *Import) survey(ctx context.Context, blank entries) *decimalMarks {
 		order.judge(&e)
 		e.recycle()
 	}
-	return &order.marks
+}
+
+// hasDecimalComma looks at lines before they are parsed, so that bad ones count too. The number may have a unit, as in 40,5 l.
+func (d dialect) hasDecimalComma(lines []byte) bool {
+	if bytes.IndexByte(lines, ',') < 0 {
+		return false
+	}
+	for field := range bytes.FieldsFuncSeq(lines, func(r rune) bool { return r == rune(d.separator) || r == '\n' || r == '\r' }) {
+		if field = bytes.Trim(field, ` "`); bytes.IndexByte(field, ',') < 0 {
+			continue
+		}
+		if decimalComma.Match(field) || amount.Match(field) && decimalComma.Match(bytes.TrimFunc(field, func(r rune) bool { return !unicode.IsDigit(r) })) {
+			return true
+		}
+	}
+	return false
 }
