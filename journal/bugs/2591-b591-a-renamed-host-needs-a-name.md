@@ -13,6 +13,9 @@ The default name comes from the host's at every start, and a folder is refused u
 **It is open.** B279's first fix took the name from the folder. An empty folder on the renamed host then joined as a new, confirmed node, and a write was lost, so it was undone.
 A node with an empty folder has nothing but its host's name to tell that it is not new. The refusal is what makes a person give it one that lasts.
 
+The refusal used to advise only another `--dir`, which makes just such a node. It now names `--name` first.
+Without `--dir` there is no refusal at all: the default folder is named after the node, so a renamed host starts a new node beside the old folder. 0.1.0 does both alike.
+
 ## Test
 
 `accidents.TestBugAStorageNodeOnARenamedHostNeedsItsName` is the expected failure. It leaves out `--name` instead of renaming the host.

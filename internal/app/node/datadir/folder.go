@@ -88,7 +88,8 @@ func (f *Folder) claim(ctx context.Context, owner string) error {
 	case err != nil:
 		return fmt.Errorf("%s: %w", f.LabelPath(), err)
 	case f.label.Owner != owner:
-		return fmt.Errorf("the folder %s belongs to %s, not to %s: choose another --dir", f.Path, f.label.Owner, owner)
+		return fmt.Errorf("the folder %s belongs to %s, not to %s: if this is that node, as on a renamed host, give it its old --name, or else choose another --dir",
+			f.Path, f.label.Owner, owner)
 	}
 	return nil
 }

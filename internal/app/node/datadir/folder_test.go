@@ -45,6 +45,7 @@ func TestFolderHasOneHolderAndOneOwnerAndRemembersItsCluster(t *testing.T) {
 
 	_, err = Claim(t.Context(), path, "master a")
 	wantError(t, err, "belongs to store a")
+	wantError(t, err, "its old --name")
 
 	f = claim(t, path, "store a")
 	defer f.Release()
