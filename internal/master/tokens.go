@@ -63,7 +63,7 @@ func (l *leader) listTokens(ctx context.Context, _ *rpc.None) (*[]access.Token, 
 	return &tokens, err
 }
 
-// revokeToken returns once no server or master that serves takes the token, and no node shows it its metrics.
+// revokeToken returns once no server or master that serves takes the token. Other nodes ask etcd before they show it a page.
 func (l *leader) revokeToken(ctx context.Context, request *wire.TokenName) (*rpc.None, error) {
 	hash, err := l.AsLeader.RevokeToken(ctx, request.Name)
 	if err != nil {
@@ -91,10 +91,9 @@ func (l *leader) revokeToken(ctx context.Context, request *wire.TokenName) (*rpc
 // spreadRevocation returns once each server has heard of it or is fenced, and each other master has heard or has lost its lease.
 // A server that joins later reads the tokens first.
 func (l *leader) spreadRevocation(ctx context.Context, hash access.Hash) error {
-	stale := time.Now().Add(access.StaleAfter)
-	var heard sync.Map // Whether it has, by storage node, incarnation, or by a master's name.
+	var heard sync.Map // By storage node, incarnation, or by a master's name.
 	tell := func(node any, call func(context.Context) (*rpc.None, error)) error {
-		if has, _ := heard.LoadOrStore(node, false); has.(bool) {
+		if _, ok := heard.Load(node); ok {
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, tellTimeout)
@@ -102,11 +101,12 @@ func (l *leader) spreadRevocation(ctx context.Context, hash access.Hash) error {
 		if _, err := call(ctx); err != nil {
 			return err
 		}
-		heard.Store(node, true)
+		heard.Store(node, nil)
 		return nil
 	}
-	// Storage nodes show a token only their metrics and profiles, so one that does not answer is not asked again.
+	// Storage nodes ask etcd before they show a token anything that matters, so one that does not answer is not asked again.
 	var stores sync.WaitGroup
+	defer stores.Wait()
 	stores.Go(func() {
 		parallel.Each(lead.CallsAtOnce, l.Files.View().Nodes, func(_ int, n *files.Node) {
 			_ = tell(n, func(ctx context.Context) (*rpc.None, error) {
@@ -114,7 +114,7 @@ func (l *leader) spreadRevocation(ctx context.Context, hash access.Hash) error {
 			})
 		})
 	})
-	err := backoff.Until(ctx, func() error {
+	return backoff.Until(ctx, func() error {
 		servers, err := l.Registry.Incarnations(ctx)
 		if err != nil {
 			return err
@@ -140,13 +140,6 @@ func (l *leader) spreadRevocation(ctx context.Context, hash access.Hash) error {
 		}
 		return errors.Join(untold...)
 	})
-	stores.Wait()
-	for _, has := range heard.Range {
-		if err == nil && !has.(bool) { // That node's pages trust its copy until then.
-			return backoff.Sleep(ctx, time.Until(stale))
-		}
-	}
-	return err
 }
 
 func askedBy(ctx context.Context) string {

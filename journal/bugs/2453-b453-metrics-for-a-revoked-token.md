@@ -23,6 +23,8 @@ Three things came with it:
 
 For its other pages a master still takes the servers' word, which B90 requires. Without a leader those show nothing but the profiles of `--pprof`.
 
+B730 has since replaced the 5 s by a question to etcd for each page, and B731 has ended the asking of servers.
+
 ## Test
 
 `e2e.TestBugAStorageNodeThatHearsNobodyShowsItsMetricsToARevokedToken`, which was the expected failure, `TestWithoutAQuorumEveryNodeGivesATokenOnlyItsHealth`, and a case in `deploy/alerts_test.yml`.

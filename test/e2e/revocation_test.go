@@ -19,13 +19,16 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/rpc"
-	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/late"
 )
 
 // consoleRevokedRelay passes connections on to an address, until ctx ends.
 func consoleRevokedRelay(ctx context.Context, t *testing.T, to string) string {
-	l, err := net.Listen("tcp", testkit.Addr(t))
+	return relayFrom(ctx, t, testkit.Addr(t), to)
+}
+
+func relayFrom(ctx context.Context, t *testing.T, from, to string) string {
+	l, err := net.Listen("tcp", from)
 	must(t, err)
 	context.AfterFunc(ctx, func() { _ = l.Close() })
 	go func() {
@@ -144,16 +147,16 @@ func TestBugCutOffMasterShowsMetricsToRevokedToken(t *testing.T) {
 // B90. The master has lost etcd, but the leader can judge the token.
 func TestBugCutOffMasterRefusesASoundAdminToken(t *testing.T) {
 	testkit.Slow(t)
-	soundTokenAtCutOffMaster(t, func(*rig) {})
+	soundTokenAtCutOffMaster(t, true)
 }
 
-// B90: tokens are to go on working while etcd is down. The table server can judge them.
-func TestBugMasterWithNoLeaderRefusesASoundAdminToken(t *testing.T) {
+// B731: the table server's copy of the tokens may be as old as the master's, so it is no judge.
+func TestAMasterWithNoLeaderGivesASoundAdminTokenOnlyItsHealth(t *testing.T) {
 	testkit.Slow(t)
-	soundTokenAtCutOffMaster(t, func(r *rig) { r.kill("master-1") })
+	soundTokenAtCutOffMaster(t, false)
 }
 
-func soundTokenAtCutOffMaster(t *testing.T, also func(*rig)) {
+func soundTokenAtCutOffMaster(t *testing.T, hasLeader bool) {
 	r := newRig(t, local.Options{Secure: true, Servers: 1})
 	admin, first := r.token("sound", api.Grants{Admin: []string{"*"}}), r.node("master-1")
 	leaked := r.token("leaked", api.Grants{Admin: []string{"*"}})
@@ -162,22 +165,9 @@ func soundTokenAtCutOffMaster(t *testing.T, also func(*rig)) {
 	standby := local.Node{Name: "standby", HTTP: testkit.Addr(t)}
 	tern(t, "master", "--name", standby.Name, "--listen", testkit.Addr(t), "--http", standby.HTTP, "--pprof",
 		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
-	statusFor := func(token, page string) int {
-		request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "https://"+standby.HTTP+page, nil)
-		r.must(err)
-		request.Header.Set("Authorization", "Bearer "+token)
-		response, err := new(http.Transport{TLSClientConfig: admin.TLS, DisableKeepAlives: true}).RoundTrip(request)
-		if err != nil {
-			return 0
-		}
-		_ = response.Body.Close()
-		return response.StatusCode
-	}
-	status := func(page string) int { return statusFor(admin.Token, page) }
-	eventually(t, "the standby shows its metrics", func() bool {
-		return status("/metrics") == http.StatusOK && statusFor(leaked.Token, "/metrics") == http.StatusOK
-	})
-	eventually(t, "the standby has started, and so knows the leader", func() bool { return status("/healthz") == http.StatusOK })
+	v := viewerOf(r, standby.HTTP, admin)
+	eventually(t, "the standby shows its metrics", func() bool { return v.shows(admin.Token, "/metrics") && v.shows(leaked.Token, "/metrics") })
+	eventually(t, "the standby has started, and so knows the leader", func() bool { return v.shows("", "/healthz") })
 
 	cut()
 	r.must(r.client.RevokeToken(r.ctx, "leaked"))
@@ -185,16 +175,15 @@ func soundTokenAtCutOffMaster(t *testing.T, also func(*rig)) {
 		_, err := late.Ask.Call(r.ctx, r.poolOf(leaked), r.node("server-1").Addr, &rpc.None{})
 		return errs.Is(err, errs.Unauthenticated)
 	})
-	also(r)
+	if !hasLeader {
+		r.kill("master-1")
+	}
 	time.Sleep(10 * time.Second) // Two leases.
 	for _, page := range []string{"/metrics", "/debug/pprof/"} {
-		if got := status(page); got != http.StatusOK {
-			t.Errorf("a sound token is answered with %d at %s", got, page)
-		}
+		equal(t, "whether a sound token is shown "+page, v.shows(admin.Token, page), hasLeader)
 	}
-	if statusFor(leaked.Token, "/debug/pprof/") == http.StatusOK {
-		t.Error("a token that was revoked after the cut is shown the profiles")
-	}
+	equal(t, "whether it is shown the health", strings.Contains(v.metrics(admin.Token), "tern_healthy"), true)
+	v.mustHide(leaked.Token)
 }
 
 // B260. The server keeps its lease for a minute after it has lost etcd.
@@ -276,7 +265,7 @@ func TestWithoutAQuorumEveryNodeGivesATokenOnlyItsHealth(t *testing.T) {
 	for _, name := range []string{"master-1", "master-2"} {
 		r.must(r.Signal(name, syscall.SIGSTOP))
 	}
-	time.Sleep(access.StaleAfter + time.Second) // The signals take a moment.
+	time.Sleep(2 * time.Second) // The signals take a moment.
 	var scrapes sync.WaitGroup
 	for _, v := range viewers {
 		for _, token := range []string{scraper.Token, admin.Token, "tern_unknown"} {
@@ -293,5 +282,90 @@ func TestWithoutAQuorumEveryNodeGivesATokenOnlyItsHealth(t *testing.T) {
 	}
 	for _, v := range viewers {
 		eventually(t, v.site+" shows its metrics again", func() bool { return v.shows(scraper.Token, "/metrics") })
+	}
+}
+
+// cutOffNode starts a node that is reached, and reaches etcd, only until linked ends.
+func cutOffNode(linked context.Context, t *testing.T, r *rig, role string, c api.Credentials, flags ...string) viewer {
+	first, listen, site := r.node("master-1"), testkit.Addr(t), testkit.Addr(t)
+	tern(t, append([]string{role, "--name", "cut-off-" + role, "--listen", listen, "--http", site, "--pprof",
+		"--advertise", consoleRevokedRelay(linked, t, listen), "--certs", first.Argv[slices.Index(first.Argv, "--certs")+1],
+		"--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"])}, flags...)...)
+	v := viewerOf(r, site, c)
+	eventually(t, "the "+role+" shows its pages", func() bool { return v.shows("", "/healthz") && v.shows(c.Token, "/debug/pprof/") })
+	return v
+}
+
+// B730. The leader has forgotten the server by the time of the revocation, and so tells it nothing.
+func TestBugAServerThatWasJustFencedShowsItsPagesToARevokedToken(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	leaked := r.token("leaked", api.Grants{Admin: []string{"*"}})
+	linked, cut := context.WithCancel(r.ctx)
+	defer cut()
+	v := cutOffNode(linked, t, r, "server", leaked, "--bigtable", testkit.Addr(t), "--lease", "2s")
+	eventually(t, "the server has joined", func() bool { return len(r.status().Servers) == 2 })
+
+	cut()
+	eventually(t, "the server is gone", func() bool { return len(r.status().Servers) == 1 })
+	time.Sleep(500 * time.Millisecond) // For its fence.
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	v.mustHide(leaked.Token)
+}
+
+// mustHide asks for both pages at once, since each refusal takes a while.
+func (v viewer) mustHide(revoked string) {
+	var visits sync.WaitGroup
+	for _, page := range []string{"/metrics", "/debug/pprof/"} {
+		visits.Go(func() {
+			if v.shows(revoked, page) {
+				v.Errorf("the revoked token is shown %s", page)
+			}
+		})
+	}
+	visits.Wait()
+}
+
+// B731. The master reaches only a table server that has missed the revocation too.
+func TestBugAMasterThatIsCutOffWithAServerShowsItsProfilesToARevokedToken(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1})
+	leaked, first := r.token("leaked", api.Grants{Admin: []string{"*"}}), r.node("master-1")
+	linked, cut := context.WithCancel(r.ctx)
+	defer cut()
+	deaf, listen := testkit.Addr(t), testkit.Addr(t)
+	told, untell := context.WithCancel(r.ctx)
+	defer untell()
+	relayFrom(told, t, deaf, listen)
+	tern(t, "server", "--name", "cut-off", "--listen", listen, "--advertise", deaf, "--http", testkit.Addr(t), "--bigtable", testkit.Addr(t), "--lease", "2s",
+		"--certs", first.Argv[slices.Index(first.Argv, "--certs")+1], "--etcd", consoleRevokedRelay(linked, t, sockets(first)["--etcd-listen"]))
+	eventually(t, "the server has joined", func() bool { return len(r.status().Servers) == 2 })
+	v := cutOffNode(linked, t, r, "master", leaked)
+
+	cut()
+	untell()
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	r.kill("master-1")
+	r.kill("server-1")
+	relayFrom(r.ctx, t, deaf, listen)
+	v.mustHide(leaked.Token)
+}
+
+// B732.
+func TestBugATraceGoesOnAfterItsTokenIsRevoked(t *testing.T) {
+	r := newRig(t, local.Options{Secure: true, Servers: 1, ServerArgs: []string{"--pprof"}})
+	leaked := r.token("leaked", api.Grants{Admin: []string{"*"}})
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+r.node("server-1").HTTP+"/debug/pprof/trace?seconds=3600", nil)
+	r.must(err)
+	request.Header.Set("Authorization", "Bearer "+leaked.Token)
+	response, err := new(http.Transport{TLSClientConfig: leaked.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	r.must(err)
+	defer func() { _ = response.Body.Close() }()
+	equal(t, "the status", response.StatusCode, http.StatusOK)
+
+	r.must(r.client.RevokeToken(r.ctx, "leaked"))
+	defer time.AfterFunc(30*time.Second, cancel).Stop()
+	if n, _ := io.Copy(io.Discard, response.Body); ctx.Err() != nil {
+		t.Errorf("30 s after the revocation the trace goes on, and has had %d bytes", n)
 	}
 }

@@ -152,7 +152,10 @@ func TestATokenFollowsItsTablesNameAndNeedsNoMaster(t *testing.T) {
 	r.must(r.Signal("master-1", syscall.SIGSTOP))
 	time.Sleep(2 * time.Second) // For every node's question about tokens to be stuck.
 	use()
-	if _, body := r.visit(r.node("server-1"), unused, "GET /metrics"); !strings.Contains(body, "tern_healthy") { // After 5 s that is all.
+	if _, body := r.visit(r.node("server-1"), unused, "GET /metrics"); !strings.Contains(body, "tern_healthy") {
+		t.Errorf("without a master, a scrape got %.200s", body)
+	}
+	if _, body := r.visit(r.node("server-1"), unused, "GET /v1/openapi.yaml"); !strings.Contains(body, "openapi:") { // An unknown token is refused this.
 		t.Errorf("without a master, a new connection got %.200s", body)
 	}
 }

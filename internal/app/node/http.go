@@ -44,10 +44,10 @@ func (n *node) serveHTTP(ctx context.Context) error {
 	n.site.HandleFunc(pages.Health, n.healthz)
 	n.site.HandleFunc("GET /pages", n.site.List)
 	if n.Pprof {
-		n.site.HandleFunc("/debug/pprof/", pprof.Index)
-		n.site.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		n.site.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-		n.site.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		n.site.HandleFunc(pages.Profiles, pprof.Index)
+		n.site.HandleFunc(pages.Profiles+"profile", pprof.Profile)
+		n.site.HandleFunc(pages.Profiles+"symbol", pprof.Symbol)
+		n.site.HandleFunc(pages.Profiles+"trace", pprof.Trace)
 	}
 	n.background(func(ctx context.Context) { n.site.Serve(ctx, listener) })
 	return nil
@@ -58,7 +58,7 @@ func (n *node) serveHTTP(ctx context.Context) error {
 func (n *node) mountConsole() {
 	own := client.New(n.newPool(), []string{n.addr}) // A client sets its pool's timeline, and only the follower may set the node's.
 	d := &deputies{node: n}
-	n.site.Vouch.Store(new(d.vouch))
+	n.site.Vouch.Store(new(d.askLeader))
 	n.atClose(func() { d.dismiss(func(string) bool { return true }) })
 	console.Mount(n.site, own, func(r *http.Request) (*client.Client, error) {
 		if n.certs == nil || pages.Token(r) == "" { // The site has let it in by its certificate.

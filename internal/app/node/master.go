@@ -237,18 +237,6 @@ func (m *masterNode) rollBack(ctx context.Context, member *embedded.Member, why 
 
 func (m *masterNode) serve(ctx context.Context, reg *registry.Registry, members kv.Members, notes disk.FS, place string) error {
 	c := m.config
-	if m.certs != nil {
-		err := backoff.Until(ctx, func() error {
-			servers, err := reg.MirrorServers(ctx)
-			if err == nil {
-				m.servers.Store(servers)
-			}
-			return err
-		})
-		if err != nil { // The master is stopping.
-			return nil //nolint:nilerr // As in master.Run.
-		}
-	}
 	return master.Run(ctx, master.Config{
 		Name: m.Name, Addr: m.addr, Registry: reg, Pool: m.pool, Members: members, Notes: notes, Keyring: m.tokens(),
 		LeaseTTL: c.LeaseTTL, CollectEvery: c.CollectEvery, LostAfter: c.LostAfter, Log: m.Log, Ready: m.ready,

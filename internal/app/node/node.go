@@ -71,8 +71,7 @@ type node struct {
 
 	hasAPI     atomic.Bool
 	embedsEtcd atomic.Bool
-	follower   atomic.Pointer[continuity.Follower]              // Nil until the node has an etcd to ask.
-	servers    atomic.Pointer[registry.Mirror[registry.Server]] // Of a master with TLS, once it has reached etcd.
+	follower   atomic.Pointer[continuity.Follower] // Nil until the node has an etcd to ask.
 
 	cleanups []func()
 

@@ -3,24 +3,19 @@ package node
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/terntables/tern/internal/app/node/authz"
-	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/certs"
-	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/secure"
 )
 
@@ -120,21 +115,8 @@ func (d *deputies) clientFor(ctx context.Context, secret string) (*client.Client
 	return found.(*deputy).Client, nil
 }
 
-const (
-	// vouchTimeout is how long a visitor waits for askLeader, and again for askServers.
-	vouchTimeout = 2 * time.Second
-	// maxVouchers bounds the servers that are asked about one token.
-	maxVouchers = 8
-)
-
-// vouch fails unless other nodes confirm a token that the node's own copy, which may be of any age, takes for an admin's.
-func (d *deputies) vouch(ctx context.Context, secret string, onlyLeader bool) error {
-	err := d.askLeader(ctx, secret)
-	if err == nil || onlyLeader || errs.Is(err, errs.Unauthenticated) || errs.Is(err, errs.Denied) {
-		return err
-	}
-	return d.askServers(ctx, secret)
-}
+// vouchTimeout is how long a visitor waits for askLeader.
+const vouchTimeout = 2 * time.Second
 
 // askLeader fails unless the leading master takes a token for an admin's. The call reads etcd, so a leader that is cut off too cannot answer.
 func (d *deputies) askLeader(ctx context.Context, secret string) error {
@@ -145,36 +127,6 @@ func (d *deputies) askLeader(ctx context.Context, secret string) error {
 		_, err = visitor.ListTokens(ctx)
 	}
 	return err
-}
-
-// askServers fails unless some table server takes a token, and none refuses it. A token's rights never change.
-// If etcd is up, a server that reaches it knows of a revocation. If it is down, the servers' copies are what counts.
-func (d *deputies) askServers(ctx context.Context, secret string) error {
-	var servers []registry.Server
-	if known := d.node.servers.Load(); known != nil {
-		servers = slices.Clone(known.All())
-	}
-	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
-	servers = servers[:min(len(servers), maxVouchers)]
-
-	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
-	defer cancel()
-	pool := rpc.NewPool(secure.Credentials{TLS: d.node.certs.Anonymous(), Token: secret}.Over(rpc.TCP{}))
-	defer pool.Close()
-	answers := make([]error, len(servers))
-	parallel.Each(maxVouchers, servers, func(i int, s registry.Server) {
-		_, answers[i] = late.Ask.Call(ctx, pool, s.Addr, &rpc.None{})
-	})
-	verdict := error(errs.New(errs.Unreachable, "no table server has confirmed the token"))
-	for _, err := range answers {
-		if errs.Is(err, errs.Unauthenticated) {
-			return err
-		}
-		if err == nil {
-			verdict = nil
-		}
-	}
-	return verdict
 }
 
 func (d *deputies) dismiss(gone func(secret string) bool) {

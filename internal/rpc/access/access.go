@@ -17,10 +17,6 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 )
 
-// StaleAfter is how long a node's pages trust its copy of the tokens without word from etcd, and so how long a
-// revocation waits for a node that it cannot tell. It outlasts an election in etcd.
-const StaleAfter = 5 * time.Second
-
 // All stands for every table, those yet to be made too, and for the cluster itself.
 const All = "*"
 

@@ -38,8 +38,7 @@ type Keyring struct {
 	registry    atomic.Pointer[registry.Registry]
 	tokens      atomic.Pointer[tokens]
 	names       atomic.Pointer[map[ids.Table]string]
-	checked     atomic.Pointer[time.Time] // When the last question that etcd answered was asked.
-	revoked     sync.Map                  // Has each access.Hash that Revoke was given.
+	revoked     sync.Map // Has each access.Hash that Revoke was given.
 	refreshing  singleflight.Group
 	doubts      atomic.Int32
 	whyStarting atomic.Pointer[func() string]
@@ -104,25 +103,18 @@ func (k *Keyring) ask(ctx context.Context, name string, question func(context.Co
 	}
 }
 
-// CheckFresh fails unless the copy of the tokens is recent, or can be made so.
+// CheckFresh fails unless the copy of the tokens can be brought up to date. The leader may not
+// know of a node that has lost etcd, so no copy is recent enough to be trusted without that.
 func (k *Keyring) CheckFresh(ctx context.Context) error {
-	if !k.isFresh() && (k.refresh(ctx) != nil || !k.isFresh()) { // The answer may be to a question of long ago.
-		return errs.New(errs.Busy, "this node cannot tell whether the token has been revoked, since etcd does not answer: use a machine's certificate")
+	for range 2 { // The first may have begun before the call.
+		if k.refresh(ctx) != nil {
+			return errs.New(errs.Busy, "this node cannot tell whether the token has been revoked, since etcd does not answer: use a machine's certificate")
+		}
 	}
 	return nil
 }
 
-func (k *Keyring) isFresh() bool {
-	checked := k.checked.Load()
-	return checked != nil && time.Since(*checked) < access.StaleAfter
-}
-
-func (k *Keyring) load(ctx context.Context, reg *registry.Registry) (err error) {
-	defer func(asked time.Time) {
-		if err == nil {
-			k.checked.Store(&asked)
-		}
-	}(time.Now())
+func (k *Keyring) load(ctx context.Context, reg *registry.Registry) error {
 	changed, err := reg.TokensChanged(ctx)
 	if old := k.tokens.Load(); err != nil || old != nil && old.changed == changed {
 		return err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/app/node/authz"
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/certs"
@@ -27,6 +28,12 @@ const Metrics = "GET /metrics"
 
 // scrapePatience is how long a scrape waits for etcd to judge its token. Prometheus gives up after 10 s.
 const scrapePatience = 3 * time.Second
+
+// Profiles begins the paths of Go's profiles, which take as long as their visitor asks.
+const Profiles = "/debug/pprof/"
+
+// recheckEvery is how often the token of such a visitor is judged again.
+const recheckEvery = time.Second
 
 // API begins the paths of the HTTP API. Its pages need access.Known, and bound their bodies themselves.
 const API = "/v1/"
@@ -59,8 +66,8 @@ type Site struct {
 	Log     *slog.Logger
 	// HealthMetrics has, as metrics, what Health tells anybody. It stands in for Metrics if a token cannot be checked.
 	HealthMetrics http.Handler
-	// Vouch, once it is set, can accept an admin's token while the Keyring is stale. With onlyLeader, no other node's copy counts.
-	Vouch atomic.Pointer[func(ctx context.Context, secret string, onlyLeader bool) error]
+	// Vouch, once it is set, can accept an admin's token while the Keyring cannot reach etcd.
+	Vouch atomic.Pointer[func(ctx context.Context, secret string) error]
 
 	mux      http.ServeMux
 	patterns sync.Map
@@ -111,6 +118,11 @@ func (s *Site) guarded() http.Handler {
 			} else {
 				r.Body = upload{r.Body, r.Context().Value(visitKey{}).(*visit)}
 			}
+			if caller.Token != nil && strings.HasPrefix(pattern, Profiles) {
+				var done func()
+				r, done = s.whileAdmitted(r, pattern)
+				defer done()
+			}
 			s.mux.ServeHTTP(w, r)
 		case pattern == Metrics && errs.Is(err, errs.Busy): // To refuse would make every node look dead in an outage of the masters.
 			s.HealthMetrics.ServeHTTP(w, r)
@@ -123,6 +135,20 @@ func (s *Site) guarded() http.Handler {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	}))
+}
+
+// whileAdmitted returns a request that ends once its visitor would be refused the page.
+func (s *Site) whileAdmitted(r *http.Request, pattern string) (_ *http.Request, done func()) {
+	ctx, cancel := context.WithCancel(r.Context())
+	again := r.Clone(ctx)
+	go func() {
+		for backoff.Sleep(ctx, recheckEvery) == nil {
+			if _, err := s.visitor(again, pattern); err != nil {
+				cancel()
+			}
+		}
+	}()
+	return r.WithContext(ctx), cancel
 }
 
 // sendProblem answers as the HTTP API would.
@@ -164,7 +190,7 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 	}
 	if caller.Token != nil && right != access.Known && caller.Check(right, access.All) == nil {
 		if stale := s.Keyring.CheckFresh(ctx); stale != nil {
-			if err := s.askOthers(r, caller, pattern, stale); err != nil {
+			if err := s.askLeader(r, caller, stale); err != nil {
 				return caller, err
 			}
 		}
@@ -175,13 +201,13 @@ func (s *Site) visitor(r *http.Request, pattern string) (access.Caller, error) {
 	return caller, caller.Check(right, access.All)
 }
 
-// askOthers returns stale unless other nodes take an admin's token, or know that it has been revoked.
-func (s *Site) askOthers(r *http.Request, caller access.Caller, pattern string, stale error) error {
+// askLeader returns stale unless the leading master takes an admin's token, or knows that it has been revoked.
+func (s *Site) askLeader(r *http.Request, caller access.Caller, stale error) error {
 	vouch := s.Vouch.Load()
 	if vouch == nil || caller.Check(access.Admin, access.All) != nil {
 		return stale
 	}
-	if err := (*vouch)(r.Context(), Token(r), pattern == Metrics); err == nil || errs.Is(err, errs.Unauthenticated) {
+	if err := (*vouch)(r.Context(), Token(r)); err == nil || errs.Is(err, errs.Unauthenticated) {
 		return err
 	}
 	return stale
