@@ -79,7 +79,7 @@ func TestLaterVersionsAreRefusedByName(t *testing.T) {
 		_, err = conn.Write([]byte{3, 1, 0, 0, 0, 0, 0, 0, 0, 0})
 		must(t, err)
 		answer, _ := io.ReadAll(conn)
-		contains(t, n.Name, string(answer), "version 2 of Tern's protocol")
+		contains(t, n.Name, string(answer), "version 7 of Tern's protocol")
 		must(t, conn.Close())
 	}
 
