@@ -41,7 +41,7 @@ Nothing got worse for users. [B496](bugs/2496-b496-documents-disagreed.md) made 
 
 | what | why it stays |
 | --- | --- |
-| The oracle of expiry excuses a client's cell while a move of the time is put off (B494) | The old oracle was wrong: it took each move as made within 40 s, and a failover puts it off. The excuse ends with that wait, is at most the clocks' error, and covers no early or returning cell. Two others have read it ([1040](1040-the-check-of-upgrades-to-the-release.md), B570), and a planted move that came 10 s late was caught. One of 5 s was not. |
+| The oracle of expiry excuses a client's cell while a move of the time is put off (B494) | The old oracle was wrong: it took each move as made within 40 s, and a failover puts it off. The excuse ends with that wait, is at most the clocks' error, and covers no early or returning cell. It has been read twice (B520, B570), and a planted move that came 10 s late was caught. One of 5 s was not. |
 | `TestBugTheRaceDetectorRunsFewerTrials` is deleted | It was an expected failure that compared two constants, and ran nothing. `ci.TestEveryTestRunsInFullWithoutTheRaceDetector` fails if any test lacks a run at full size. The rest of B105 is still a known issue: full size under the detector would take about 56,000 CPU-seconds. |
 
 ## Choice
