@@ -28,6 +28,12 @@ Deletes and filters are unchanged. They are ranges, and a range of whole millise
 Only the writer knows that it has milliseconds: a native put at `.123000` beside `.123456` is a version of its own. So the mark travels in the request, and in each share that a relay merges.
 Without it there, an owner would have to turn away every share with a round timestamp, which is one native reading in a thousand.
 
+## Cost
+
+Every cell is tested for a finer timestamp when it enters a memtable and when it enters a file. That is 1.2% of the profile of `BenchmarkApplyToManyTablets`, and 1.1% of that of `sstable.BenchmarkWrite`.
+`tern bench fleet --messy --api bigtable --devices 300 --rate 30000`, on four cores of a busy machine, took 20.8, 21.8 and 22.0 CPU seconds for a million readings, and 5206ee07 took 21.1, 21.3 and 21.5.
+The newer build had other changes too. The locked path was not timed here: the manual's "ten times slower" is that of additions, which take the same path.
+
 ## Wrong guesses
 
 That the gateway could do this alone. Whatever it does without the tablet's help costs every write.

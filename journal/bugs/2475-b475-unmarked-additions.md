@@ -25,6 +25,8 @@ The trial of this design cut the connections of real clients again and again:
 | v1.41.0 | 434 of 8,556 | 0 of 9,452 |
 | v1.40.1 | 383 of 12,688 | refused |
 
+With the final code, v1.58.0 counted 0 of 12,140 rows twice and v1.41.0 0 of 11,834, and v1.40.1 was refused.
+
 ## Test
 
 `bigtable.TestBugAnAdditionThatIsRetriedWithNoMarkCountsTwice`, `TestAnAdditionThatWasOnlyRefusedIsRetriedWithoutANumber`, `TestAnAdditionWhoseAnswerIsLostGetsACodeThatNobodyRetries`.
