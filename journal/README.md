@@ -415,6 +415,14 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [1142](1142-four-arguments-that-nothing-can-be-done.md) Four arguments that nothing can be done
 - [1150](1150-no-folder-confirms-itself.md) No folder confirms itself
 - [1181](1181-one-design-of-the-write-path.md) One design of the write path: one admission, one window, one rule for sending again
+- [1151](1151-witnesses-repair-their-notes.md) Witnesses repair their notes, and are believed on the folder that was named
+- [1152](1152-a-list-of-former-members.md) A volume lists its former members
+- [1153](1153-no-wait-for-every-machine.md) No wait for every machine after a power cut
+- [1160](1160-a-seed-repeats-its-run.md) A seed repeats its run
+- [1161](1161-a-gate-of-fifteen-minutes.md) A gate of fifteen minutes
+- [1170](1170-an-upgrade-stops-the-cluster.md) An upgrade stops the cluster
+- [1205](1205-what-was-weakened-since-0.1.0.md) What was weakened since 0.1.0
+- [1206](1206-the-check-of-imports-buckets-and-revocations.md) The check of imports, buckets and revocations
 
 ## Bugs
 

@@ -640,3 +640,12 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2640](2640-b640-a-restored-record-brings-a-holder-back.md) B640: A restored table of sessions brought a replaced bridge back
 - [2651](2651-b651-a-correction-of-a-microsecond-cell-vanished.md) B651: a correction of a cell with microseconds vanished
 - [2663](2663-b663-seaweedfs-was-refused.md) B663: every request to SeaweedFS was refused
+- [2670](2670-b670-damaged-notes-stopped-the-next-recovery.md) B670: damaged notes stopped the next recovery
+- [2671](2671-b671-a-refilled-folder-was-no-witness.md) B671: a refilled folder was no witness
+- [2720](2720-b720-a-collector-trusts-an-overwritten-pin.md) B720: a collector trusted a pin that had another point's bytes
+- [2721](2721-b721-a-key-that-spells-the-topic-out.md) B721: a second MQTT session was let in if its key spelt the topic out
+- [2730](2730-b730-a-fenced-server-showed-its-pages.md) B730: a server that had just been fenced showed its pages to a revoked token
+- [2731](2731-b731-a-master-believed-a-stale-server.md) B731: a master took a stale server's word for a revoked token
+- [2732](2732-b732-a-trace-outlived-its-token.md) B732: a trace went on after its token was revoked
+- [2733](2733-b733-text-passed-for-a-decimal-point.md) B733: text passed for a decimal point, and some commas were overlooked
+- [2734](2734-b734-influxdbs-defaults-were-dropped.md) B734: a value that only InfluxDB's `#default` had was dropped in silence
