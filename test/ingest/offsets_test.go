@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -126,10 +127,12 @@ func TestAnOperatorMovesAGroupOnceAndIsAskedIfItsOffsetsAreLost(t *testing.T) {
 func TestBugAnUpgradeTakesOverTheOffsetsInKafkaOnce(t *testing.T) {
 	t.Parallel()
 	kafka, earlier, dir := startKafka(t, kafkaOptions{partitions: 2}), testkit.EarlierProgram(t, "5206ee07"), t.TempDir()
-	old := newRig(t, local.Options{Servers: 1, Binary: earlier, Dir: dir})
+	old := &rig{TB: t, dir: t.TempDir(), env: []string{"TERN_CLUSTER=" + filepath.Join(dir, "cluster.json")}}
 	run := func(command string) *process {
 		return start(t, "", old.dir, old.env, append([]string{earlier}, strings.Fields(command)...)...)
 	}
+	up := run("up --port 0 --servers 1 --dir " + dir)
+	up.until("the cluster serves", func() bool { return up.says("is serving") })
 	run("table create readings r").exits(0)
 	command := kafka.command() + " --group g"
 	b := run(command)
@@ -138,7 +141,7 @@ func TestBugAnUpgradeTakesOverTheOffsetsInKafkaOnce(t *testing.T) {
 	b.stop()
 	run("table drop-rows readings --prefix erased").exits(0)
 	run("backup create readings old").exits(0)
-	old.cluster.Stop()
+	up.stop()
 
 	r := newRig(t, local.Options{Servers: 1, Dir: dir})
 	idle := r.bridge("%s", command)
