@@ -2,7 +2,7 @@
 
 B199 to B316 were shown on the program of 0.1.0 (57eaad95), as separate processes. Later numbers come from further independent tests, of that program and of the fixes.
 A fixed bug's entry says what is left of its kind. The [README](../README.md#known-issues) has a line for each open bug, and [1041](1041-record-of-the-known-issues-of-0.1.0.md) has the details of those below B199.
-Of those, B83, B87, B176, B193, B197 and B198 are fixed, and so are parts of B92, B105, B172 and B194. What is left of B92 is B545, and of B194 a part of B513. The others are open.
+Of those, B83, B87, B176, B193, B197 and B198 are fixed, and so are parts of B92, B105, B172 and B194. The rest of B92 was B545, and what is left of B194 is a part of B513. The others are open.
 Some bugs from B336 on came with a fix, and were in no release. A few numbers name a test's fault or a review.
 
 ## Lost data: disks, masters and the off-site copy
@@ -23,7 +23,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B210](bugs/2210-b210-drop-under-way-emptied-a-protected-table.md) | A drop takes rows that were written after the table was protected (K13). | fixed |
 | [B211](bugs/2211-b211-settings-undid-each-other.md) | Two `tern settings` at once undo each other. | fixed |
 | [B212](bugs/2212-b212-settings-had-no-stamp.md) | An acknowledged setting vanishes in a recovery (K9). | fixed |
-| [B213](bugs/2213-b213-wrong-folders-were-confirmed.md) | With `--replaceable-disks`, a rollout to wrong folders and back loses rows (K11). | fixed, but for B466 |
+| [B213](bugs/2213-b213-wrong-folders-were-confirmed.md) | With `--replaceable-disks`, a rollout to wrong folders and back loses rows (K11). | fixed; see B466 |
 | [B214](bugs/2214-b214-former-savers-copy.md) | `recover-master` takes a stale copy of the records if the newer ones start late, and a table is gone. | fixed |
 | [B215](bugs/2215-b215-unread-notes-lost-a-write.md) | A witness that cannot read its notes reports none, and a seal drops a write. | fixed |
 | [B216](bugs/2216-b216-check-counted-an-unfinished-copy.md) | `tern check` counts an unfinished copy as whole. | fixed |
@@ -65,7 +65,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B242](bugs/2242-b242-separator-in-device.md) | The device `bus#7` is mixed into `bus`. | fixed |
 | [B243](bugs/2243-b243-last-day-bounds.md) | The manual's bounds put imported readings in the wrong day. | fixed |
 | [B244](bugs/2244-b244-thousands-point.md) | A European `1.234` is stored as a fraction. | fixed |
-| [B245](bugs/2245-b245-totals-and-headers-as-rows.md) | Totals and second headers become rows (K26). | partly fixed; the rest is given up |
+| [B245](bugs/2245-b245-totals-and-headers-as-rows.md) | Totals and second headers become rows (K26). | a stated limit |
 | [B246](bugs/2246-b246-parquet-values.md) | FLOAT16, 24:00 and very late times are stored as something else. | fixed |
 | [B247](bugs/2247-b247-column-case.md) | One field goes to different columns from different formats. | fixed |
 | [B248](bugs/2248-b248-text-came-back-as-hex.md) | One special space turns a text's letters into hex. | fixed |
@@ -85,7 +85,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B257](bugs/2257-b257-a-negative-look-up.md) | A reader's one request kills the catalog's server. | fixed |
 | [B258](bugs/2258-b258-a-list-skipped-the-checks.md) | A writer's one request kills a server. | fixed |
 | [B259](bugs/2259-b259-silent-connections-ended-a-master.md) | Silent connections end a master that may open 4,096 files. | fixed |
-| [B260](bugs/2260-b260-revoked-token-went-on-reading.md) | A revoked token goes on reading (K31). | fixed, but for B453 |
+| [B260](bugs/2260-b260-revoked-token-went-on-reading.md) | A revoked token goes on reading (K31). | fixed; see B453 |
 | [B261](bugs/2261-b261-empty-token-file.md) | An empty `--token-file` silently acts as the admin. | fixed |
 | [B262](bugs/2262-b262-cancellations-filled.md) | One request stops a server from taking anybody's cancellations. | fixed |
 | [B263](bugs/2263-b263-requests-swelled-before-rights.md) | Requests swell to gigabytes before rights are judged. | fixed |
@@ -95,7 +95,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B267](bugs/2267-b267-a-backlogs-memory.md) | A backlog takes a bridge past its memory. | fixed |
 | [B268](bugs/2268-b268-long-instance-names.md) | Long instance names fill the room for all tables' definitions. | fixed |
 | [B269](bugs/2269-b269-export-formulas.md) | A CSV export's text runs as formulas. | fixed |
-| [B270](bugs/2270-b270-dead-letters-never-expired.md) | Dead letters keep expired readings for good. | fixed, but for B510 |
+| [B270](bugs/2270-b270-dead-letters-never-expired.md) | Dead letters keep expired readings for good. | fixed; see B510 |
 | [B271](bugs/2271-b271-limited-token-blocked-http.md) | A limited token makes others' HTTP reads fail. | fixed |
 | [B272](bugs/2272-b272-refunds-lifted-the-limit.md) | Refunds let a token store hundreds of times its limit. | fixed |
 | [B273](bugs/2273-b273-predicates-read-for-free.md) | What a predicate reads is not charged. | fixed |
@@ -169,7 +169,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B326](bugs/2326-b326-two-mappings-one-group.md) | Two Kafka bridges with different mappings each wrote half. | fixed |
 | [B327](bugs/2327-b327-a-bridge-outlived-its-table.md) | A bridge wrote to a later table of its table's name. | fixed |
 | [B328](bugs/2328-b328-gateways-went-by-their-own-clocks.md) | A gateway went by its machine's clock. | fixed |
-| [B329](bugs/2329-b329-broken-csv-ended-in-a-false-value.md) | An answer in CSV that broke off ended in a false value. | fixed, but for B352 |
+| [B329](bugs/2329-b329-broken-csv-ended-in-a-false-value.md) | An answer in CSV that broke off ended in a false value. | fixed; see B352 |
 | [B330](bugs/2330-b330-a-log-of-two-copies-had-no-witness.md) | A log of two copies had no witness. | fixed, with B460 |
 | [B331](bugs/2331-b331-a-roll-gave-up-on-its-witnesses.md) | A roll gave up on witnesses that were running. | fixed |
 | [B332](bugs/2332-b332-a-founding-denied-its-tables.md) | A founding from an off-site copy denied its tables. | fixed |
@@ -192,7 +192,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B349](bugs/2349-b349-version-limit-past-the-sample.md) | A limit on versions wiped history beyond its sample. | fixed |
 | [B350](bugs/2350-b350-put-took-a-date-for-1970.md) | `--timestamp 20270108` meant a time in 1970. | fixed |
 | [B351](bugs/2351-b351-import-needed-a-master.md) | An import failed while no master led. | fixed |
-| [B352](bugs/2352-b352-csv-is-cut-within-a-value.md) | An answer in CSV can be cut within a value. | partly fixed |
+| [B352](bugs/2352-b352-csv-is-cut-within-a-value.md) | An answer in CSV can be cut within a value. | fixed for imports; the rest is a stated limit |
 | [B353](bugs/2353-b353-a-stuck-write-holds-up-its-row.md) | A write that cannot be synced holds up reads of its row. | partly fixed |
 | [B354](bugs/2354-b354-a-drop-landed-after-its-call.md) | A drop of rows landed after its call had returned. | fixed |
 | [B355](bugs/2355-b355-a-slow-leader-stops-expiry.md) | A leader with a slow link stops expiry. | fixed |
@@ -215,8 +215,8 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B372](bugs/2372-b372-a-restart-undid-forget-disk.md) | A node's restart undid forget-disk. | fixed |
 | [B373](bugs/2373-b373-a-pause-is-measured-short.md) | Slow polls hide a part of a pause. | fixed |
 | [B374](bugs/2374-b374-one-page-of-tables.md) | Stock clients list only the first page of tables. | fixed |
-| [B375](bugs/2375-b375-an-addition-counts-twice.md) | A retried addition counts twice. | fixed, but for B475 |
-| [B376](bugs/2376-b376-a-path-is-read-as-a-byte.md) | An import reads the end of a path as a byte. | partly fixed |
+| [B375](bugs/2375-b375-an-addition-counts-twice.md) | A retried addition counts twice. | fixed; see B475 |
+| [B376](bugs/2376-b376-a-path-is-read-as-a-byte.md) | An import reads the end of a path as a byte. | fixed |
 | [B377](bugs/2377-b377-a-test-of-syncs-failed-in-its-set-up.md) | A test of syncs failed by chance in its set-up. | fixed |
 | [B378](bugs/2378-b378-an-idle-tablet-is-measured-amid-noise.md) | An idle tablet's memory is measured amid other work. | partly fixed |
 | [B379](bugs/2379-b379-sync-confirmed-unread-objects.md) | `sync` confirmed a point whose objects it had not read. | fixed |
@@ -231,10 +231,10 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B388](bugs/2388-b388-an-old-backup-with-no-room.md) | An old backup expired early if the records were full. | fixed |
 | [B389](bugs/2389-b389-pauses-filled-the-record-of-the-time.md) | Pauses filled the record of the time. | fixed, but for B572 |
 | [B390](bugs/2390-b390-a-stale-word-with-no-leader.md) | A stale word was believed though no master led. | fixed |
-| [B391](bugs/2391-b391-two-nodes-knew-of-a-segment.md) | Only two storage nodes knew of some segments. | fixed, but for B464 |
+| [B391](bugs/2391-b391-two-nodes-knew-of-a-segment.md) | Only two storage nodes knew of some segments. | fixed; see B464 |
 | [B392](bugs/2392-b392-a-missed-witness-ended-logs.md) | A witness that the servers missed ended their logs. | fixed |
-| [B393](bugs/2393-b393-two-disks-lose-the-same-writes.md) | A log was ended without one disk in silence. | fixed, but for B465 |
-| [B394](bugs/2394-b394-a-wrong-disk-in-the-right-place.md) | A wrong disk in the place of the right one was confirmed. | fixed, but for B466 |
+| [B393](bugs/2393-b393-two-disks-lose-the-same-writes.md) | A log was ended without one disk in silence. | fixed; see B465 |
+| [B394](bugs/2394-b394-a-wrong-disk-in-the-right-place.md) | A wrong disk in the place of the right one was confirmed. | fixed; see B466 |
 | [B395](bugs/2395-b395-a-node-that-servers-missed-counted.md) | Safe-to-stop counted on a storage node that the servers missed. | fixed |
 | [B396](bugs/2396-b396-reservations-across-servers.md) | Imports overwrote each other when the catalog changed servers. | fixed |
 | [B397](bugs/2397-b397-an-importers-clock.md) | An importer's fast clock hid later puts. | fixed |
@@ -243,31 +243,31 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B400](bugs/2400-b400-unchecked-cells-were-counted.md) | An import counted cells that it had not compared. | fixed |
 | [B401](bugs/2401-b401-a-series-rounded-large-integers.md) | A series rounded integers beyond 2^53. | fixed |
 | [B402](bugs/2402-b402-an-often-paused-gateway.md) | An often paused gateway was thought to apply writes that were given up. | not a bug |
-| [B403](bugs/2403-b403-a-retried-put-undoes-another.md) | A stock client's retry undoes a write that came between its attempts. | open, given up |
+| [B403](bugs/2403-b403-a-retried-put-undoes-another.md) | A stock client's retry undoes a write that came between its attempts. | a stated limit |
 | [B404](bugs/2404-b404-a-log-was-sealed-by-restored-records.md) | A log was recovered by the records of a restored etcd. | fixed |
 | [B405](bugs/2405-b405-a-rollback-removed-storage-nodes.md) | `helm rollback` could remove storage nodes. | fixed |
 | [B406](bugs/2406-b406-kubernetes-restarted-a-server-that-was-left-behind.md) | Kubernetes would restart a server that must stay down. | fixed |
 | [B407](bugs/2407-b407-the-copys-age-missed-an-outage.md) | The off-site copy's age missed an outage. | fixed |
 | [B408](bugs/2408-b408-a-restored-table-left-its-instance.md) | A restored table was open to every instance. | fixed |
 | [B409](bugs/2409-b409-failed-transactions-filled-etcds-log.md) | Failed transactions took etcd's log past its bound. | fixed |
-| [B410](bugs/2410-b410-pages-for-a-revoked-token.md) | A node that missed etcd showed its pages to a revoked token. | fixed, but for B453 |
+| [B410](bugs/2410-b410-pages-for-a-revoked-token.md) | A node that missed etcd showed its pages to a revoked token. | fixed; see B453 |
 | [B411](bugs/2411-b411-a-standby-wrote-drafts.md) | A standby wrote drafts whose corrections were late or lost. | fixed |
 | [B412](bugs/2412-b412-a-namesakes-filters.md) | A namesake's filters hid retained messages. | fixed |
 | [B413](bugs/2413-b413-a-namesake-ended-a-bridge.md) | A namesake at another broker ended a bridge whose broker was down. | fixed |
 | [B414](bugs/2414-b414-two-tables-one-session.md) | Bridges of two tables shared one session for ever. | fixed |
-| [B415](bugs/2415-b415-the-age-of-letters.md) | Dead letters expired too soon, or never. | fixed, but for B510 |
+| [B415](bugs/2415-b415-the-age-of-letters.md) | Dead letters expired too soon, or never. | fixed; see B510 |
 | [B416](bugs/2416-b416-wholly-other-filters.md) | Wholly other filters stranded the queued messages. | fixed |
 | [B417](bugs/2417-b417-retained-messages-in-doubt.md) | Retained messages were dropped in silence, or put back. | fixed |
 | [B418](bugs/2418-b418-letters-and-clocks.md) | Letters were ordered by their bridges' clocks. | fixed |
 | [B419](bugs/2419-b419-one-batch-past-memory.md) | One compressed Kafka batch took a bridge past its memory. | fixed |
 | [B420](bugs/2420-b420-an-export-resumed-anothers-file.md) | An export resumed another's file. | fixed |
-| [B421](bugs/2421-b421-notes-fill-the-sessions-table.md) | Notes for an absent standby fill the table of sessions. | open |
+| [B421](bugs/2421-b421-notes-fill-the-sessions-table.md) | Notes for an absent standby fill the table of sessions. | fixed |
 | [B422](bugs/2422-b422-a-master-could-not-rejoin-from-a-mount-point.md) | A master whose `etcd` folder was a mount point could not rejoin. | fixed |
 | [B423](bugs/2423-b423-a-bucket-that-limits-requests.md) | A bucket that limits the size of requests was adopted. | fixed |
 | [B424](bugs/2424-b424-a-master-was-removed-unasked.md) | `remove-master` did not ask whether nodes knew another master. | fixed |
-| [B425](bugs/2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | fixed, but for B582 |
-| [B426](bugs/2426-b426-an-equal-message-is-passed-over.md) | A new MQTT message that equals a written one is passed over. | open, given up |
-| [B427](bugs/2427-b427-a-queue-older-than-the-trail.md) | A queue that is older than the trail undoes corrections. | open |
+| [B425](bugs/2425-b425-offsets-without-a-topic-id.md) | An offset that names no topic is believed. | fixed; see B582 |
+| [B426](bugs/2426-b426-an-equal-message-is-passed-over.md) | A new MQTT message that equals a written one is passed over. | fixed |
+| [B427](bugs/2427-b427-a-queue-older-than-the-trail.md) | A queue that is older than the trail undoes corrections. | fixed; the rest is a stated limit |
 | [B428](bugs/2428-b428-moves-fill-the-record-of-the-time.md) | Moves fill the record of the time. | fixed, but for B572 |
 | [B429](bugs/2429-b429-one-token-held-all-http-room.md) | One token could hold all the room for large HTTP bodies. | fixed |
 | [B430](bugs/2430-b430-the-oracle-missed-a-failover.md) | The oracle of expiry missed a failover that a timestamp fell in. | fixed |
@@ -278,7 +278,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B435](bugs/2435-b435-cancelled-calls-with-long-headers.md) | A flood of cancelled calls could still hold up a connection's writes. | fixed |
 | [B436](bugs/2436-b436-memory-that-no-budget-counts.md) | The largest row takes a server over its memory limit. | fixed |
 | [B437](bugs/2437-b437-a-cell-from-just-before-a-failover.md) | A cell from just before a failover waits for a leader. | fixed |
-| [B438](bugs/2438-b438-an-overwritten-value-after-version-1.md) | A confirmed upgrade from version 1 brings back an overwritten value. | open, given up |
+| [B438](bugs/2438-b438-an-overwritten-value-after-version-1.md) | A confirmed upgrade from version 1 brings back an overwritten value. | a stated limit |
 | [B439](bugs/2439-b439-an-earlier-recovery-voided-the-copies.md) | After a recovery that lost nothing, an uncommitted change voided the saved records. | fixed |
 | [B440](bugs/2440-b440-a-removed-masters-folder-panicked.md) | `recover-master` panicked on the folder of a removed master. | fixed |
 | [B441](bugs/2441-b441-a-wider-filter-and-a-restart.md) | A wider filter and a restart put retained readings back. | fixed |
@@ -293,7 +293,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B450](bugs/2450-b450-accept-loss-and-a-tables-restore.md) | `accept-loss` did nothing for the restore of one table. | fixed |
 | [B451](bugs/2451-b451-tables-by-restored-records.md) | Nodes answered about tables from a restored etcd. | fixed |
 | [B452](bugs/2452-b452-a-deleted-label.md) | A deleted label skipped an upgrade's wait. | fixed |
-| [B453](bugs/2453-b453-metrics-for-a-revoked-token.md) | A node that hears nobody shows its metrics to a revoked token. | open, given up |
+| [B453](bugs/2453-b453-metrics-for-a-revoked-token.md) | A node that hears nobody shows its metrics to a revoked token. | fixed |
 | [B454](bugs/2454-b454-early-ends-counted-as-failures.md) | Scans that were ended early counted as failed. | fixed |
 | [B455](bugs/2455-b455-counts-before-the-first-scrape.md) | Alerts missed what was counted before the first scrape. | fixed |
 | [B456](bugs/2456-b456-stuck-repairs-under-load.md) | `TernRepairsStuck` did not fire under load. | fixed |
@@ -304,9 +304,9 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B461](bugs/2461-b461-an-upgrade-to-wrong-folders.md) | An upgrade to wrong folders was confirmed. | fixed |
 | [B462](bugs/2462-b462-a-hung-witness-stalled-rolls.md) | A witness whose disk hung stalled rolls. | fixed |
 | [B463](bugs/2463-b463-a-large-write-took-the-room-for-drops.md) | A large write took the room for a rewrite. | fixed |
-| [B464](bugs/2464-b464-a-segment-that-only-two-nodes-can-know-of.md) | A segment that only two nodes can know of is lost. | open, given up |
-| [B465](bugs/2465-b465-two-disks-that-undo-a-write-are-believed.md) | Two disks that undo a write are believed. | open, given up |
-| [B466](bugs/2466-b466-a-wrong-disk-replaces-one-out-of-sight.md) | A wrong disk replaces one that is out of sight. | open, given up |
+| [B464](bugs/2464-b464-a-segment-that-only-two-nodes-can-know-of.md) | A segment that only two nodes can know of is lost. | a stated limit |
+| [B465](bugs/2465-b465-two-disks-that-undo-a-write-are-believed.md) | Two disks that undo a write are believed. | a stated limit |
+| [B466](bugs/2466-b466-a-wrong-disk-replaces-one-out-of-sight.md) | A wrong disk replaces one that is out of sight. | fixed |
 | [B467](bugs/2467-b467-ending-the-lag-hid-a-pause.md) | Ending the lag hid a later pause. | fixed |
 | [B468](bugs/2468-b468-a-slow-server-stopped-expiry.md) | A server with a slow link stopped expiry. | fixed |
 | [B469](bugs/2469-b469-a-slow-leader-stalled-reads.md) | A slow leader stalled reads of expiring cells. | fixed, but for B568 |
@@ -315,7 +315,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B472](bugs/2472-b472-slow-uploads-block-all.md) | Slow uploads kept out all large HTTP bodies. | fixed |
 | [B473](bugs/2473-b473-a-limited-token-evicts-itself.md) | A token with a limit evicted its own HTTP writes. | fixed |
 | [B474](bugs/2474-b474-curl-succeeds-unwritten.md) | Behind a proxy, curl succeeded with nothing written. | fixed; B511 is its cost |
-| [B475](bugs/2475-b475-unmarked-additions.md) | An addition that an older Go client retries counts twice. | open |
+| [B475](bugs/2475-b475-unmarked-additions.md) | An addition that an older Go client retries counts twice. | fixed |
 | [B476](bugs/2476-b476-idle-connections-cut-uploads.md) | Idle connections cut steady uploads. | fixed |
 | [B477](bugs/2477-b477-skipping-a-batch-skips-more.md) | To skip a large batch skipped earlier messages too. | fixed |
 | [B478](bugs/2478-b478-retained-readings-return.md) | Deleted retained readings returned in four more ways. | fixed |
@@ -332,7 +332,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B489](bugs/2489-b489-paths-of-several-escapes.md) | Paths of several escapes became bytes. | fixed |
 | [B490](bugs/2490-b490-an-export-resumed-twice.md) | An export of 0.1.0 could be resumed only once. | fixed |
 | [B491](bugs/2491-b491-totals-with-units.md) | Totals with units or a later label became rows. | fixed |
-| [B492](bugs/2492-b492-brokers-go-by-address.md) | Brokers are told apart by address alone. | partly fixed |
+| [B492](bugs/2492-b492-brokers-go-by-address.md) | Brokers are told apart by address alone. | fixed |
 | [B493](bugs/2493-b493-a-damaged-note-passed-for-torn.md) | A damaged note could pass for a torn one. | fixed |
 | [B494](bugs/2494-b494-the-oracle-and-a-move-that-is-put-off.md) | The oracle of expiry missed a move forward that was put off. | fixed |
 | [B495](bugs/2495-b495-a-parquet-export-could-not-be-resumed.md) | An export to Parquet could not be resumed. | fixed |
@@ -350,7 +350,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B507](bugs/2507-b507-a-repeat-rewrites-its-letter.md) | A retained message that came again rewrote its letter. | fixed |
 | [B508](bugs/2508-b508-a-failed-replay-clears-the-mark.md) | A failed replay cleared a letter's mark. | fixed |
 | [B509](bugs/2509-b509-timestamp-replaced-a-files-times.md) | --timestamp replaced a file's times. | fixed |
-| [B510](bugs/2510-b510-unread-letters-outlive-the-limit.md) | Letters that a bridge may not read outlive the age limit. | open |
+| [B510](bugs/2510-b510-unread-letters-outlive-the-limit.md) | Letters that a bridge may not read outlive the age limit. | fixed |
 | [B511](bugs/2511-b511-curl-through-an-http2-proxy.md) | Curl cannot write through an HTTP/2 proxy. | open |
 | [B512](bugs/2512-b512-a-stock-client-without-keepalive.md) | A stock client without keepalive hangs when its gateway moves. | open |
 | [B513](bugs/2513-b513-one-tablet-stops-all-points.md) | One tablet stops all off-site points. | partly fixed |
@@ -385,10 +385,10 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B542](bugs/2542-b542-endless-retries-logged-nothing.md) | Endless retries logged nothing. | fixed |
 | [B543](bugs/2543-b543-only-a-direct-rise-barred-old-masters.md) | Only a direct rise from version 3 barred its masters. | fixed |
 | [B544](bugs/2544-b544-writes-are-slow-after-the-clocks-go-back.md) | Writes with the server's time are slow after the clocks go back (K62). | open |
-| [B545](bugs/2545-b545-a-deleted-key-in-an-unmarked-cut.md) | A deleted key stays in a cut that has no mark. | open |
+| [B545](bugs/2545-b545-a-deleted-key-in-an-unmarked-cut.md) | A deleted key stays in a cut that has no mark. | fixed |
 | [B546](bugs/2546-b546-a-slow-flush-of-the-catalog.md) | One slow flush of the catalog makes a trim begin again. | fixed |
 | [B547](bugs/2547-b547-files-while-the-bucket-hangs.md) | Reads touched many files while the off-site bucket hung. | not a bug |
-| [B548](bugs/2548-b548-a-slow-member-went-on-leading-etcd.md) | A master with a slow disk went on leading. | fixed, but for B573 |
+| [B548](bugs/2548-b548-a-slow-member-went-on-leading-etcd.md) | A master with a slow disk went on leading. | fixed; see B573 |
 | [B549](bugs/2549-b549-a-killed-process-was-slow-to-end.md) | A restart gave up on a killed process that was slow to end. | fixed |
 | [B550](bugs/2550-b550-a-page-of-the-catalog-outlasted-its-call.md) | A page of the catalog could outlast its call again and again. | fixed; its test needs cores of its own |
 | [B551](bugs/2551-b551-verdicts-on-tests-that-failed-by-chance.md) | Verdicts on the tests that failed by chance. | judged; K73 and K75 open |
@@ -400,7 +400,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B557](bugs/2557-b557-declared-lost-while-starting.md) | A storage node was declared lost while it handed in notes. | not shown to be a bug |
 | [B558](bugs/2558-b558-a-count-of-many-keys.md) | A count of many single keys timed out on slow storage. | fixed |
 | [B560](bugs/2560-b560-a-refused-outside-etcd.md) | No command said that an outside etcd was refused. | fixed |
-| [B561](bugs/2561-b561-deleted-bytes-in-shared-files.md) | `tern compact` left deleted bytes in shared files. | fixed, but for B575 |
+| [B561](bugs/2561-b561-deleted-bytes-in-shared-files.md) | `tern compact` left deleted bytes in shared files. | fixed; see B575 |
 | [B562](bugs/2562-b562-a-due-cell-is-returned-as-the-quorum-returns.md) | A due cell is returned as etcd's quorum returns. | fixed |
 | [B563](bugs/2563-b563-two-changed-tests-were-wrong.md) | Two tests that were changed after they failed had been wrong. | not a bug |
 | [B564](bugs/2564-b564-a-stopping-bridge-skipped-the-check-of-case.md) | A bridge that was stopped at once skipped the check of case. | fixed |
@@ -412,14 +412,14 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B570](bugs/2570-b570-the-checks-of-expiry-were-loosened.md) | The checks of expiry were loosened (K78 to K80). | fixed |
 | [B571](bugs/2571-b571-a-drain-was-refused-as-a-server-joined.md) | A drain was refused just after another server had joined. | fixed |
 | [B572](bugs/2572-b572-moves-back-fill-the-record-of-the-time.md) | Moves back to new lows fill the record of the time. | open |
-| [B573](bugs/2573-b573-a-slow-disk-under-etcd-stalls-reads.md) | Reads of due cells wait while a master with a slow disk leads etcd. | open |
+| [B573](bugs/2573-b573-a-slow-disk-under-etcd-stalls-reads.md) | Reads of due cells wait while a master with a slow disk leads etcd. | the lateness is a stated limit; the wait is open |
 | [B574](bugs/2574-b574-compact-merged-empty-tablets.md) | `tern compact` merged the tablets of an emptied table. | fixed |
-| [B575](bugs/2575-b575-another-tables-backup-keeps-deleted-bytes.md) | Another table's backup keeps deleted bytes. | open |
+| [B575](bugs/2575-b575-another-tables-backup-keeps-deleted-bytes.md) | Another table's backup keeps deleted bytes. | fixed |
 | [B576](bugs/2576-b576-a-new-standby-skipped-new-messages.md) | A new MQTT standby skipped new messages. | fixed |
 | [B577](bugs/2577-b577-earlier-exports-were-refused.md) | Exports of 0.1.0 with Latin-1 or binary values were refused. | fixed |
 | [B579](bugs/2579-b579-compact-passed-over-a-changed-tablet.md) | `tern compact` passed over a tablet that had just changed. | fixed |
 | [B580](bugs/2580-b580-a-new-leader-forgets-a-compaction.md) | A new leader forgets what `tern compact` had left to erase. | fixed |
-| [B582](bugs/2582-b582-sound-offsets-are-refused.md) | An upgraded Kafka bridge refuses sound offsets. | open |
+| [B582](bugs/2582-b582-sound-offsets-are-refused.md) | An upgraded Kafka bridge refuses sound offsets. | fixed |
 | [B583](bugs/2583-b583-a-slow-upload-blocks-its-token.md) | One slow upload holds up a limited token's other large writes. | fixed |
 | [B584](bugs/2584-b584-a-kill-makes-letters-of-retained-readings.md) | A kill in a first subscription makes letters of retained readings. | fixed |
 | [B578](bugs/2578-b578-orders-to-alter-piled-up.md) | Orders to alter a busy tablet piled up. | fixed |
@@ -428,10 +428,10 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B586](bugs/2586-b586-a-restored-table-keeps-deleted-bytes.md) | A restored copy of another table keeps deleted bytes. | fixed |
 | [B587](bugs/2587-b587-one-open-share-was-asked-after-seldom.md) | One open share was asked after less and less often. | fixed |
 | [B588](bugs/2588-b588-an-accepted-loss-shut-out-a-client.md) | An accepted loss shut out a running client. | fixed |
-| [B589](bugs/2589-b589-a-point-with-anothers-bytes.md) | An off-site point with an older one's bytes was restored. | fixed, but for B592 |
+| [B589](bugs/2589-b589-a-point-with-anothers-bytes.md) | An off-site point with an older one's bytes was restored. | fixed; see B592 |
 | [B590](bugs/2590-b590-a-lost-ticket-fails-later-writes.md) | A drop's lost ticket failed its client's later writes. | fixed |
 | [B591](bugs/2591-b591-a-renamed-host-needs-a-name.md) | A storage node on a renamed host needs `--name`. | open |
-| [B592](bugs/2592-b592-a-file-with-anothers-bytes.md) | A sorted file with another's bytes is read. | open |
+| [B592](bugs/2592-b592-a-file-with-anothers-bytes.md) | A sorted file with another's bytes is read. | fixed |
 | [B593](bugs/2593-b593-a-pause-was-taken-for-a-stall.md) | A server took its own pause for a stall of etcd. | fixed |
 | [B594](bugs/2594-b594-a-warning-printed-structs.md) | A bridge's warning printed Go structs. | fixed |
 | [B595](bugs/2595-b595-each-resume-allowed-an-alteration.md) | Each resume of an import allowed one more alteration. | fixed |
@@ -443,22 +443,42 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B601](bugs/2601-b601-a-damaged-gzip-file-stored-false-rows.md) | A damaged compressed file stored false rows. | fixed |
 | [B602](bugs/2602-b602-an-outage-in-a-drain-hid-sound-copies.md) | An outage during a drain hid sound copies. | fixed, but for B604 and B614 |
 | [B603](bugs/2603-b603-a-replay-of-large-cells-took-memory.md) | A replay of large cells took a server past its memory. | fixed |
-| [B604](bugs/2604-b604-the-status-drops-nodes-with-the-only-copies.md) | The status drops nodes that have the only copies. | open |
+| [B604](bugs/2604-b604-the-status-drops-nodes-with-the-only-copies.md) | The status drops nodes that have the only copies. | fixed |
 | [B605](bugs/2605-b605-a-fence-was-stuck-once-its-mark-was-lost.md) | A dead server's tablets stayed unserved after an outside etcd was put right. | fixed |
 | [B606](bugs/2606-b606-a-damaged-parquet-dictionary-was-imported.md) | A damaged Parquet dictionary was imported. | fixed |
 | [B607](bugs/2607-b607-a-padded-compressed-file-was-called-damaged.md) | A compressed file with zeros after its end was called damaged. | fixed |
 | [B608](bugs/2608-b608-an-offset-is-believed-on-no-evidence.md) | An inherited offset is believed on no evidence. | fixed |
 | [B609](bugs/2609-b609-an-upgraded-bridge-compares-for-minutes.md) | An upgraded Kafka bridge compares for minutes. | fixed, at the cost of B582 |
-| [B610](bugs/2610-b610-leftovers-put-back-deleted-readings.md) | A returning bridge puts back deleted retained readings. | fixed, but for B611 |
-| [B611](bugs/2611-b611-a-first-subscription-that-falls-behind.md) | A first subscription that falls behind puts back a deleted reading. | open |
+| [B610](bugs/2610-b610-leftovers-put-back-deleted-readings.md) | A returning bridge puts back deleted retained readings. | fixed; see B611 |
+| [B611](bugs/2611-b611-a-first-subscription-that-falls-behind.md) | A first subscription that falls behind puts back a deleted reading. | fixed |
 | [B612](bugs/2612-b612-a-failed-erasure-counted-as-done.md) | An erasure that had failed counted as done. | fixed |
 | [B613](bugs/2613-b613-a-new-leader-left-a-key-in-a-log.md) | A new leader left the key of a moved cut in a log. | fixed |
-| [B614](bugs/2614-b614-a-former-member-that-is-down-hides-copies.md) | A former member that is down hides the other copies. | open |
+| [B614](bugs/2614-b614-a-former-member-that-is-down-hides-copies.md) | A former member that is down hides the other copies. | fixed |
 | [B615](bugs/2615-b615-empty-gzip-members-were-called-damage.md) | A .gz file with a run of empty members was called damaged. | fixed |
 | [B616](bugs/2616-b616-a-parquet-page-count-shifted-a-column.md) | A Parquet page that counted too few values shifted its column. | fixed |
-| [B617](bugs/2617-b617-a-parquet-page-of-nulls-was-called-damaged.md) | A Parquet page of nulls was called damaged. | fixed, but for B618 |
-| [B618](bugs/2618-b618-a-brotli-page-of-nulls.md) | A Parquet page of nulls is called damaged under Brotli. | open |
+| [B617](bugs/2617-b617-a-parquet-page-of-nulls-was-called-damaged.md) | A Parquet page of nulls was called damaged. | fixed; see B618 |
+| [B618](bugs/2618-b618-a-brotli-page-of-nulls.md) | A Parquet page of nulls is called damaged under Brotli. | fixed |
 | [B619](bugs/2619-b619-a-server-reported-the-deadline-first.md) | The test of a siege took its own deadline for a failure. | fixed |
+| [B620](bugs/2620-b620-a-short-burst-stopped-a-server-for-good.md) | A short burst stopped a server for good. | fixed |
+| [B630](bugs/2630-b630-a-restore-leaves-kafka-offsets-ahead.md) | After a restore or a failover a Kafka bridge skips readings, or brings erased ones back. | fixed |
+| [B631](bugs/2631-b631-a-killed-kafka-bridge-undoes-a-delete.md) | A killed Kafka bridge undoes a delete. | fixed |
+| [B640](bugs/2640-b640-a-restored-record-brings-a-holder-back.md) | A restored table of sessions brought a replaced bridge back. | fixed |
+| [B650](bugs/2650-b650-stock-clients-gave-up-batches.md) | Stock clients gave up whole batches in an ordinary recovery. | fixed |
+| [B651](bugs/2651-b651-a-correction-of-a-microsecond-cell-vanished.md) | A correction of a cell with microseconds vanished. | fixed |
+| [B652](bugs/2652-b652-a-refusal-named-no-encoding.md) | The refusal of a compressed request named no encoding. | fixed |
+| [B660](bugs/2660-b660-a-separator-in-a-name-passed.md) | One device's rows lay under another's prefix, by most separators. | fixed |
+| [B661](bugs/2661-b661-a-tsv-file-with-three-decimals-was-refused.md) | A TSV file with three decimals was refused. | fixed |
+| [B662](bugs/2662-b662-an-export-of-influxdb-was-refused.md) | An export of InfluxDB was refused. | fixed |
+| [B663](bugs/2663-b663-seaweedfs-was-refused.md) | Every request to SeaweedFS was refused. | fixed |
+| [B670](bugs/2670-b670-damaged-notes-stopped-the-next-recovery.md) | Damaged notes stopped the next recovery. | fixed |
+| [B671](bugs/2671-b671-a-refilled-folder-was-no-witness.md) | A refilled folder was no witness. | fixed |
+| [B720](bugs/2720-b720-a-collector-trusts-an-overwritten-pin.md) | A collector trusted a pin that had another point's bytes. | fixed |
+| [B721](bugs/2721-b721-a-key-that-spells-the-topic-out.md) | A second MQTT session was let in if its key spelt the topic out. | fixed |
+| [B730](bugs/2730-b730-a-fenced-server-showed-its-pages.md) | A server that had just been fenced showed its pages to a revoked token. | fixed |
+| [B731](bugs/2731-b731-a-master-believed-a-stale-server.md) | A master took a stale server's word for a revoked token. | fixed |
+| [B732](bugs/2732-b732-a-trace-outlived-its-token.md) | A trace went on after its token was revoked. | fixed |
+| [B733](bugs/2733-b733-text-passed-for-a-decimal-point.md) | Text passed for a decimal point, and some commas were overlooked. | fixed |
+| [B734](bugs/2734-b734-influxdbs-defaults-were-dropped.md) | A value that only InfluxDB's `#default` had was dropped in silence. | fixed |
 
 ## From the project's own record
 
