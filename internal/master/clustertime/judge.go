@@ -90,7 +90,8 @@ func resume(last clock.Record, t registry.Time, own reading) *judge {
 	j.offset = last.Offset() + t.OldLead
 	if last.Run == 0 {
 		j.run, j.published.Heard, j.inherited = own.Wall, own.Wall, own.Wall
-	} else if last.VouchedFrom == 0 && last.Run-last.Heard > maxSilence { // A leader before cluster version 5 may have fenced the silent server, and not lived to record that.
+	} else if last.VouchedFrom == 0 && last.Run-last.Heard > maxSilence {
+		// A leader before cluster version 5 may have fenced the silent server, and not lived to record that.
 		j.silenceAt = last.Run + 1
 	}
 	return j

@@ -21,8 +21,12 @@ const (
 	VoterHeader            = "tern-voter"
 )
 
-// CallerHeader is in every call of this client, with CallerVersion, which is registry.Latest.
-const CallerHeader, CallerVersion = "tern-caller", "7"
+const (
+	// CallerHeader is in every call of this client.
+	CallerHeader = "tern-caller"
+	// CallerVersion is its value, and is registry.Latest.
+	CallerVersion = "7"
+)
 
 // Require implements kv.Requiring.
 func (c *Client) Require(r kv.Requirement) { c.required.Store(&r) }
