@@ -110,16 +110,23 @@ func TestMQTTBridgesThatStandByLoseNothingThroughFaults(t *testing.T) {
 	start := func() runningBridge { return r.bridge("%s --standby", mosquitto.command()) }
 	a, f := start(), r.newFleet(500)
 	b, load := start(), r.startLoad(f, mosquitto.publisher())
+	// writeOn leaves the holder in a. Any fault may change that.
 	writeOn := func() {
-		before := a.written() + b.written()
-		eventually(t, "one writes", func() bool { return a.written()+b.written() > before+500 })
+		beforeA, beforeB := a.written(), b.written()
+		eventually(t, "one writes", func() bool {
+			if b.written() > beforeB+500 && !b.standsBy() {
+				a, b = b, a
+				return true
+			}
+			return a.written() > beforeA+500 && !a.standsBy()
+		})
 	}
 	writeOn()
 
 	t.Log("the holder is killed, and returns")
 	a.Kill()
 	b.writesOn()
-	a = start()
+	a, b = b, start()
 
 	tablets, err := r.client.Tablets(t.Context(), table)
 	testkit.Check(t, err)
@@ -130,19 +137,24 @@ func TestMQTTBridgesThatStandByLoseNothingThroughFaults(t *testing.T) {
 	t.Log("the cluster is killed, and then a bridge that holds messages")
 	r.killCluster()
 	eventually(t, "the lag shows", func() bool { return max(a.metric("tern_ingest_lag_seconds"), b.metric("tern_ingest_lag_seconds")) > 3 })
-	b.Kill()
+	if b.metric("tern_ingest_lag_seconds") > a.metric("tern_ingest_lag_seconds") {
+		a, b = b, a
+	}
+	a.Kill()
 	r.restartCluster()
-	a.writesOn()
-	b = start()
+	b.writesOn()
+	a, b = b, start()
 
 	t.Log("the broker restarts")
 	mosquitto.stop()
 	mosquitto.restart()
 	writeOn()
 
-	t.Log("a bridge is stopped in order")
+	t.Log("the holder is stopped in order, and returns")
 	a.stop()
 	b.writesOn()
+	a = start()
+	writeOn()
 	load.stop()
 	r.awaitAll(f, int(load.confirmed.Load()))
 }
