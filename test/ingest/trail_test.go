@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -207,4 +208,32 @@ func TestAnMQTTRoundThatIsCutShortIsWrittenAgain(t *testing.T) {
 	b := r.bridge("%s", mosquitto.command())
 	b.until("the round has come again", func() bool { return b.written() == 1 })
 	testkit.Equal(t, "the readings", r.having("x"), 1)
+}
+
+// B722. The link breaks twice while the bridge holds messages, so the broker sends them three times.
+func TestBugMessagesThatTheBridgeStillHoldsComeAgainAndLeaveNoLetters(t *testing.T) {
+	t.Parallel()
+	mosquitto := startMosquitto(t, "", "")
+	r, token := newWriteOnlyRig(t)
+	way, publish := newLink(t, mosquitto), mosquitto.publisher()
+	b := r.bridge("%s", way.command("--topic fleet/+"+token))
+	r.signalServer(syscall.SIGSTOP)
+	r.send(publish, "truck", 200, "draft")
+	r.send(publish, "truck", 200, "final")
+	for connections := 2; connections <= 3; connections++ {
+		way.reset(mosquitto)
+		b.until("it connects again", func() bool { return strings.Count(b.output(), "connected to the MQTT broker") == connections })
+	}
+	r.signalServer(syscall.SIGCONT)
+	b.until("they are written", func() bool { return r.having("final") == 200 })
+	r.send(publish, "last", 1, "last")
+	b.until("a later message is written", func() bool { return r.having("last") == 1 })
+	b.stop("Wrote 401")
+
+	t.Log("the broker has had every acknowledgement")
+	b = r.bridge("%s", way.command("--topic fleet/+"+token))
+	r.send(publish, "last", 1, "again")
+	b.until("a later message is written", func() bool { return r.having("again") == 1 })
+	testkit.Equal(t, "the letters", r.letterCount(), 0)
+	testkit.Equal(t, "the corrections", r.having("final"), 200)
 }

@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"net"
@@ -67,4 +68,40 @@ func TestAStampIsSpentByAMessageWithTheCurrentOne(t *testing.T) {
 		testkit.Equal(t, "what the current stamp spends", spends(second), fmt.Sprint([]bridge.Stamp{inherited, first}))
 		testkit.Equal(t, "what its next message spends", spends(second), "[]")
 	})
+}
+
+// This broker takes the lowest packet ID that is free. Each connection lists its packets, with a + for a duplicate.
+func TestOnlyADuplicateOfAnUnacknowledgedPacketIsLeftOut(t *testing.T) {
+	s := &Source{batches: make(chan bridge.Batch), noteStarted: func() {}}
+	connect := func(acknowledged bool, sent ...string) (given string) {
+		near, broker := net.Pipe()
+		ended := make(chan error)
+		go func() { ended <- s.read(t.Context(), &conn{Conn: near, in: bufio.NewReader(near)}, true) }()
+		go func() { _, _ = io.Copy(io.Discard, broker) }()
+		for _, text := range sent {
+			var whole bytes.Buffer
+			p := &packets.Publish{Topic: "t", QoS: 1, PacketID: uint16(text[0]), Payload: []byte(text[1:2]), Duplicate: len(text) > 2}
+			_, _ = p.WriteTo(&whole)
+			_, _ = broker.Write(whole.Bytes())
+			batch := <-s.batches
+			for _, m := range batch.Messages {
+				given += string(m.Value)
+			}
+			if acknowledged {
+				batch.Ack()
+			}
+		}
+		_ = broker.Close()
+		if err := <-ended; err == nil {
+			t.Error("the connection has ended without a reason")
+		}
+		return given
+	}
+	testkit.Equal(t, "new messages", connect(true, "1a", "2b"), "ab")
+	testkit.Equal(t, "messages whose IDs were free again", connect(false, "1a+", "2c", "3d"), "acd")
+	testkit.Equal(t, "some of the duplicates", connect(false, "1a+"), "")
+	testkit.Equal(t, "all of them", connect(true, "1a+", "2c+", "3d+"), "")
+	testkit.Equal(t, "a message whose ID was free again", connect(false, "1a+", "2b"), "ab")
+	testkit.Equal(t, "those of a broker that has gone back", connect(false, "1x+", "2b"), "xb")
+	testkit.Equal(t, "those after one whose acknowledgement was lost", connect(false, "3d+", "1x+", "2b+"), "dxb")
 }

@@ -54,6 +54,7 @@ type Source struct {
 
 	noteStarted   func() // Lets Open return.
 	wasSubscribed bool
+	held          held // Only the reader of a connection uses it.
 	up            atomic.Bool
 	running       sync.WaitGroup
 	awaitsCluster atomic.Bool
