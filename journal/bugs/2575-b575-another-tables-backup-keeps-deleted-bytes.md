@@ -14,7 +14,7 @@ No file holds two tables: see [1180](../1180-a-salt-a-file-for-each-table-and-no
 
 ## Test
 
-The case "backed up" of `sim.TestBugACompactionLeavesDeletedBytesInASharedFile`, and `sim.TestNoFileHoldsTwoTables`.
+`sim.TestBugAnotherTablesBackupKeepsDeletedBytes`, and `sim.TestNoFileHoldsTwoTables`.
 
 ## Cost
 

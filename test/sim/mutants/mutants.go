@@ -230,6 +230,11 @@ var mutants = []mutant{
 		[]string{"TestABackupBehindTheCollectorsBackKeepsItsFiles"},
 	},
 	{
+		"leave compacted bytes in a shared file", "internal/master/filegc/collector.go",
+		"if compacted && needed.coverage.Deserted(", "if false && compacted && needed.coverage.Deserted(",
+		[]string{"TestBugACompactionLeavesDeletedBytesInASharedFile"},
+	},
+	{
 		"copy from what has been deleted", "internal/master/tables/backups.go",
 		"(now.ID != source.ID || now.Stage != source.Stage)", "now.ID != source.ID",
 		[]string{"TestARestoreFailsIfItsBackupIsDeletedMeanwhile"},
