@@ -54,7 +54,7 @@ func TestOfTheTwoSessionsOfAnEarlierVersionOneGoesOnAndLosesNothing(t *testing.T
 	send(mosquitto.publisher(), "meanwhile", "queued")
 
 	r := newRig(t, local.Options{Servers: 1, Dir: filepath.Join(dir, "data")})
-	r.tern("%s --client-id standby", mosquitto.command()).exits(1, "session first "+refusedAsRival, "ran last")
+	r.tern("%s --client-id standby", mosquitto.command()).exits(1, "session first "+refusedAsRival, "ran last", "sessions session:standby") // B723.
 	r.tern("%s", mosquitto.command()+first).exits(1, "tern delete readings.mqtt-sessions sessions session:standby")
 	r.tern("delete readings.mqtt-sessions sessions session:standby").exits(0)
 	testkit.Equal(t, "whether the broker had the standby's session, which it now loses", mosquitto.hasSession("standby"), true)

@@ -78,8 +78,9 @@ func (s *Session) checkAlone(r *record) error {
 	return nil
 }
 
-// refusal names a rival session, and the column of the record that has it.
+// refusal names a rival session, and the column of the record that has it. If the record has both, it says how to retire the one that stopped first.
 func (s *Session) refusal(r *record, rival string, its subscription, column string) error {
+	toRetire := rival
 	advice := its.howToResume(rival) + "That is also the name for a further broker, and for a second bridge with --standby.\n"
 	if _, both := r.sessions[s.Name]; both {
 		ran := func(name string) string {
@@ -90,9 +91,12 @@ func (s *Session) refusal(r *record, rival string, its subscription, column stri
 		}
 		advice = fmt.Sprintf("If one is the other's standby, keep the one whose bridge ran last, since the other's queue is older: %s (%s) or %s (%s).\n",
 			s.Name, ran(s.Name), rival, ran(rival))
+		if r.lastSigned(s.Name) < r.lastSigned(rival) {
+			toRetire, column = s.Name, "session:"+s.Name
+		}
 	}
 	return fmt.Errorf("session %s already writes some of these topics to the same rows, and two sessions would undo each other's corrections.\n%s"+
-		"To retire %[1]s, once nothing that it has queued is needed: tern delete %[3]s sessions %[4]s", rival, advice, s.table, column)
+		"To retire %s, once nothing that it has queued is needed: tern delete %s sessions %s", rival, advice, toRetire, s.table, column)
 }
 
 // findAbandoned looks, at the first start under a default name, for the sessions that the bridge may have had under other flags.
