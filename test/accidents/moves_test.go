@@ -183,7 +183,7 @@ func TestTheSameFoldersAtNewAddressesNeedNobody(t *testing.T) {
 func TestTheFlagThatConfirmedFoldersIsRefused(t *testing.T) {
 	t.Parallel()
 	err := newCluster(t, setup{}).tern("store", "--replaceable-disks")
-	if err == nil || !strings.Contains(err.Error(), "unknown flag: --replaceable-disks") {
+	if err == nil || !strings.Contains(err.Error(), "tern forget-disk NAME") {
 		t.Errorf("the node says %v", err)
 	}
 }

@@ -33,6 +33,12 @@ func configurable(cmd *cobra.Command, example string) *cobra.Command {
 	return cmd
 }
 
+// refuseFlag makes a removed flag an error that says what to do. Its variables fail too, which an unknown flag's would not.
+func refuseFlag(cmd *cobra.Command, name, advice string) {
+	cmd.Flags().BoolFunc(name, "", func(string) error { return errors.New("this flag is gone: " + advice) })
+	cmd.Flag(name).Hidden = true
+}
+
 // fillConnection takes from the environment how a client finds the cluster, and who it
 // is. Nothing else: a forgotten variable must not change what a command does to data.
 func (a *app) fillConnection(cmd *cobra.Command, _ []string) error {
