@@ -22,7 +22,7 @@ type Usage struct {
 
 // Holding is some tablets of one table.
 type Holding struct {
-	Bytes     int64 `cbor:"-"` // In files.
+	Bytes     int64 // In files.
 	Unflushed int64 // Before compression.
 	// Coverage sums the hash of each tablet's end less that of its start. Over tablets that have each key once, all but wholeTable cancels out.
 	Coverage uint64
