@@ -324,7 +324,7 @@ func TestSleepersOfVersion1WakeBesideAnOutsideEtcd(t *testing.T) {
 	c.mustServe()
 	load := c.startLoad("busy")
 	c.signal(syscall.SIGCONT, "store3", "server2")
-	mustSay(c, "server2", "status")
+	mustSay(c, "server2 runs an earlier version of Tern, and gets no tablets: restart it with the new program", "status")
 	c.createTable("d", "f")
 	c.must("dropping a table", c.tern("table", "drop", "d"))
 	load.mustProgress()

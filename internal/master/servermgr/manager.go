@@ -202,6 +202,10 @@ func (sm *Manager) NoteTroubles(s *wire.Status) {
 	s.Need(sm.Trouble.Notes()...)
 	sm.noteAwaitedStores(s)
 	for _, m := range sm.All() {
+		if m.Version < registry.Latest { // An outside etcd gives it a lease.
+			s.Need(m.Name + " runs an earlier version of Tern, and gets no tablets: restart it with the new program")
+			continue
+		}
 		if why := sm.whyShunned(m); why != "" {
 			s.Need(fmt.Sprintf("%s is cut off, and gets no tablets (%s): check its network and firewall", m.Name, why))
 			continue
