@@ -3,6 +3,7 @@ package accidents
 // These tests upgrade from each state in which a cluster of version 3 or later can have been left.
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -72,6 +73,7 @@ func upgradeFrom(t *testing.T, s earlierState) {
 		c.mustServe()
 	}
 	c.write("t", 3)
+	mustExpireInTime := putBriefCell(c)
 	if s.killed {
 		c.powerCut()
 	} else {
@@ -82,6 +84,7 @@ func upgradeFrom(t *testing.T, s earlierState) {
 	c.binary = currentBinary(t)
 	c.mustServe()
 	mustBeTheSame()
+	mustExpireInTime()
 	copyIn()
 	load, expiry := c.startLoad("busy"), c.watchExpiry()
 	if hasOffsite {
@@ -93,6 +96,28 @@ func upgradeFrom(t *testing.T, s earlierState) {
 	expiry.stop()
 	load.stop()
 	c.mustSurvive()
+}
+
+// putBriefCell writes a cell that is still alive when the cluster stops. It returns a function that waits for it to go, and no sooner than its age limit.
+func putBriefCell(c *cluster) (mustExpireInTime func()) {
+	c.t.Helper()
+	const age = 10 * time.Second
+	c.createTable("brief", "f:age="+age.String())
+	written := time.Now().Truncate(time.Second)
+	c.must("a write", c.tern("put", "brief", "straddling", "f:q=1", "--timestamp", written.Format(time.RFC3339)))
+	return func() {
+		c.t.Helper()
+		c.must("expiring the earlier program's cell", c.within(timeout, func() error {
+			out, err := c.run(commandLimit, nil, "scan", "brief")
+			if err == nil && strings.Contains(string(out), "straddling") {
+				err = errors.New("it is still there")
+			}
+			return err
+		}))
+		if lived := time.Since(written); lived < age {
+			c.t.Errorf("the earlier program's cell has gone at an age of %v", lived)
+		}
+	}
 }
 
 // mustRefuseLaterCopies gives an earlier program a copy of a backup, and an off-site copy, that this one has written.

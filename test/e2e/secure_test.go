@@ -91,6 +91,10 @@ func TestTokensFromTheCommandLine(t *testing.T) {
 	as(admin, "table", "create", "later", "f").succeeds()
 	as(ingest, "put", "later", "k", "f:q=v").succeeds()
 	as(ingest, "get", "later", "k").fails("right to read", `"later"`, `"ingest"`)
+	as(ingest, "delete", "later", "k").succeeds() // It looks at the table's protection, which needs no right to read.
+	as(admin, "get", "later", "k").fails()
+	as(admin, "table", "alter", "later", "--protected").succeeds()
+	as(ingest, "delete", "later", "k").fails("protected")
 	if tables := as(ingest, "table", "list").succeeds(); strings.Contains(tables, rigTable) || !strings.Contains(tables, "later") {
 		t.Errorf("a token for one table sees:\n%s", tables)
 	}

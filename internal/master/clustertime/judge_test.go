@@ -178,7 +178,8 @@ func TestASilenceIsRecordedOnlyIfAFencedServerMayHaveWrittenInIt(t *testing.T) {
 		if r.pass(3); c.recorded {
 			r.pass(int(machineWait / second))
 		}
-		if got := r.published.Last(clock.Pause) != 0; got != c.recorded || len(r.published.Steps) > 1 || r.published.Run-r.published.Heard > second {
+		if got := r.published.Last(clock.Pause) != 0; got != c.recorded || len(r.published.Steps) > 1 || !got && len(r.published.Steps) > 0 ||
+			r.published.Run-r.published.Heard > second {
 			t.Errorf("%s: the record is %+v", name, r.published)
 		}
 	}
