@@ -12,6 +12,7 @@ package compaction
 
 import (
 	"math"
+	"time"
 
 	"github.com/terntables/tern/internal/lsm/tablet"
 )
@@ -39,7 +40,7 @@ type Plan struct {
 	// Early says that it merges small slices ahead of need. That is of use only if it keeps up with the flushes.
 	Early bool
 
-	reclaims bool // It is only meant to free space.
+	reclaims bool // No read is waiting for it.
 }
 
 // Pick returns the merge that the contents most need, if they need any. The
@@ -61,11 +62,27 @@ func PickWithin(c tablet.Contents, horizon, budget int64) (Plan, bool) {
 }
 
 // pickAny chooses among all the slices, wherever they are.
-func pickAny(c tablet.Contents, horizon, budget int64) (Plan, bool) {
-	if w, ok := windowsOf(c); ok {
-		return w.pick(horizon, budget)
+func pickAny(c tablet.Contents, horizon, budget int64) (plan Plan, ok bool) {
+	if w, windowed := windowsOf(c); windowed {
+		plan, ok = w.pick(horizon, budget)
+	} else {
+		plan, ok = pickTiered(c, horizon, budget)
 	}
-	return pickTiered(c, horizon, budget)
+	if ok {
+		return plan, true
+	}
+	return rewriteFuture(c, horizon)
+}
+
+// rewriteFuture rewrites an earlier version's slice that has a cell from the future, so that its FinerUntil becomes known.
+// Until then every live write through the Bigtable API must read its row: see tablet.Tablet.NeedsAlign.
+func rewriteFuture(c tablet.Contents, horizon int64) (Plan, bool) {
+	for i := range c.Slices {
+		if s := &c.Slices[i]; s.FinerUntil == 0 && horizon > 0 && s.MaxTimestamp > horizon+time.Minute.Microseconds() {
+			return Plan{Job: tablet.Job{From: i, To: i + 1}, Score: 1, reclaims: true}, true
+		}
+	}
+	return Plan{}, false
 }
 
 // Everything returns the job that rewrites all the slices, and leaves nothing dead in them.
