@@ -104,3 +104,19 @@ func applyAnyhow(t *testing.T, table *google.Table, way int, row string, m *goog
 	}
 	return table.Apply(t.Context(), row, google.NewCondMutation(google.BlockAllFilter(), nil, m))
 }
+
+// B761. Entries for one row reach their server together, even if they are different callers'.
+func TestBugAnAmbiguousCorrectionFailsItsRowsOtherEntries(t *testing.T) {
+	u := serveCluster(t)
+	table := u.create(t, "t")
+	writeNatively(t, u, cell.Put, "a", "f", 1100, "first")
+	writeNatively(t, u, cell.Put, "a", "f", 1200, "second")
+	ambiguous := set("f", "q", 3000, "refused")
+	ambiguous.Set("f", "q", 1000, []byte("refused"))
+	entries := []*google.Mutation{set("f", "q", 2000, "early"), ambiguous, set("f", "q", 2000, "late"), set("f", "q", 1000, "refused")}
+	failures := must(table.ApplyBulk(t.Context(), slices.Repeat([]string{"a"}, len(entries)), entries))(t)
+	for i, want := range []codes.Code{codes.OK, codes.FailedPrecondition, codes.OK, codes.FailedPrecondition} {
+		wantCode(t, fmt.Sprint("entry ", i), failures[i], want)
+	}
+	testkit.Equal(t, "the column", fmt.Sprint(columnOf(t, table, "a", "f")), "map[1100:first 1200:second 2000:late]")
+}

@@ -55,8 +55,17 @@ func (t *Tablet) setFiner(latest int64) {
 	}
 }
 
+// AmbiguousError is the refusal of a mutation whose millisecond has several versions. It wraps an errs.Precondition.
+type AmbiguousError struct {
+	Mutation int // Its index.
+	refusal  error
+}
+
+func (e *AmbiguousError) Error() string { return e.refusal.Error() }
+func (e *AmbiguousError) Unwrap() error { return e.refusal }
+
 // Align gives each put or addition of one row's write the timestamp of the live version that lies in its millisecond, if there is one.
-// If there are several, it cannot tell which is meant, and returns errs.Precondition. The view is as for Prepare.
+// If there are several, it cannot tell which is meant, and returns an AmbiguousError. The view is as for Prepare.
 func (v *View) Align(ctx context.Context, mutations []cell.Cell) error {
 	if !slices.ContainsFunc(mutations, func(m cell.Cell) bool { return v.t.NeedsAlign(&m) }) {
 		return nil
@@ -83,9 +92,10 @@ func (v *View) Align(ctx context.Context, mutations []cell.Cell) error {
 			col := columns.find(m)
 			within := col.versions[col.below(endOfMillisecond(m.Timestamp)):col.below(m.Timestamp)]
 			if len(within) > 1 {
-				return errs.New(errs.Precondition, "column %s:%s of row %s has %d versions in the millisecond from %d, and the write could mean any of them: "+
-					"delete that millisecond first, or name the version's microsecond through Tern's own API",
-					m.Family, keys.Quote(m.Qualifier), keys.Quote(m.Row), len(within), m.Timestamp)
+				return &AmbiguousError{i, errs.New(errs.Precondition,
+					"column %s:%s of row %s has %d versions in the millisecond from %d, and the write could mean any of them: "+
+						"delete that millisecond first, or name the version's microsecond through Tern's own API",
+					m.Family, keys.Quote(m.Qualifier), keys.Quote(m.Row), len(within), m.Timestamp)}
 			} else if len(within) == 1 {
 				m.Timestamp = within[0]
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -116,14 +117,28 @@ func (w *write) commitLockedRows(ctx context.Context, txns []*Txn, rows [][]*ent
 			for i := first; i < len(rows); i += lockedAtOnce {
 				var err error
 				positions[i], err = w.commitLocked(ctx, txns[i], rows[i])
-				for _, e := range rows[i] {
-					e.err = err
-				}
+				settle(rows[i], err)
 			}
 		})
 	}
 	running.Wait()
 	return slices.Max(positions)
+}
+
+var errBesideAmbiguous = errs.New(errs.Busy, "not applied, because another entry for its row was refused")
+
+// settle gives the entries for one row the outcome of commitLocked. They may be different callers', so
+// an ambiguous mutation fails only its own entry for good. The client sends the others again, in their order.
+func settle(entries []*entry, err error) {
+	ambiguous, found := errors.AsType[*tablet.AmbiguousError](err)
+	first := 0
+	for _, e := range entries {
+		end := first + e.to - e.from
+		if e.err = err; found && (ambiguous.Mutation < first || ambiguous.Mutation >= end) {
+			e.err = errBesideAmbiguous
+		}
+		first = end
+	}
 }
 
 // commitLocked logs the entries for one row, under its lock.
