@@ -25,6 +25,8 @@ func (m *merger) merge(c *client.Client, calls []admission.SmallWrite) (writes [
 	type destination struct {
 		table  string // Its full name.
 		server *locate.Server
+		// Writes that differ in this have different deadlines.
+		idempotent bool
 	}
 	var (
 		request rowcodec.Single
@@ -49,6 +51,7 @@ func (m *merger) merge(c *client.Client, calls []admission.SmallWrite) (writes [
 		if to.server = table.SureServerOf(request.Row()); to.server == nil {
 			continue
 		}
+		to.idempotent = request.Idempotent()
 		w := found[to]
 		if w == nil {
 			w = &mergedWrite{merger: m, table: table, path: path, server: to.server, batch: m.pool.Batch()}
@@ -82,6 +85,8 @@ type mergedWrite struct {
 }
 
 func (w *mergedWrite) Members() []int { return w.members }
+
+func (w *mergedWrite) Repeatable() bool { return w.batch.Idempotent() }
 
 func (w *mergedWrite) Free() { w.pool.PutBatch(w.batch) }
 

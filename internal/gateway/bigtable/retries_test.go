@@ -2,6 +2,7 @@ package bigtable
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,5 +50,30 @@ func TestAnAdditionWhoseAnswerIsLostGetsACodeThatNobodyRetries(t *testing.T) {
 		add.TableName = fullName(wiretest.Table)
 		wantCode(t, "the addition", errorOf(gateway.MutateRow(t.Context(), add)), codes.Unknown)
 		time.Sleep(time.Minute)
+	})
+}
+
+// B762. Small writes are merged, and those with the server's time had only the 30 s of the others.
+func TestBugMergedWritesWithTheServersTimeEndBeforeTheirDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := wiretest.Start(t)
+		gateway := serveInMemory(t, cluster)
+		testkit.Check(t, putSingle(t.Context(), gateway, wiretest.Table, "first", "", false))
+		synctest.Wait()
+		began := time.Now()
+		cluster.Applied = func(string) error { time.Sleep(50*time.Second - time.Since(began)); return nil }
+		together(40, func(i int) {
+			time.Sleep(time.Duration(i) * time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+			defer cancel()
+			at := []int64{cell.ServerTime, 1000}[i%2]
+			_, err := gateway.MutateRow(ctx, &pb.MutateRowRequest{
+				TableName: fullName(wiretest.Table), RowKey: fmt.Append(nil, "row-", i), Mutations: []*pb.Mutation{rawSet("f", at)},
+			})
+			if took := time.Since(began); at == cell.ServerTime && err != nil || at != cell.ServerTime && took > 31*time.Second {
+				t.Errorf("a put with the timestamp %d ended after %v with %v", at, took, err)
+			}
+		})
+		time.Sleep(time.Minute) // For probes and look-ups to run out.
 	})
 }

@@ -45,6 +45,8 @@ type SmallWrite struct {
 type MergedWrite interface {
 	// Members returns their indexes in the round, rising.
 	Members() []int
+	// Repeatable reports whether stock clients send them again after a failure. That holds for all of them, or for none.
+	Repeatable() bool
 	// Write makes one attempt. It returns nil, or a slot for each member.
 	Write(ctx context.Context) []error
 	// Answer returns what a member's caller is told of an outcome: a message, or else an error.
@@ -100,10 +102,11 @@ func (d *deadlines) narrow(other deadlines) bool {
 	return true
 }
 
-func (a *arrival) deadlines() deadlines {
-	timeout := maxWriteWait
+// deadlines returns those for a wait that is no longer than limit.
+func (a *arrival) deadlines(limit time.Duration) deadlines {
+	timeout := limit
 	if a.Timeout > 0 {
-		timeout = max(timeoutOf(a.since.Add(a.Timeout).Sub(a.read)), 0)
+		timeout = max(timeoutOf(a.since.Add(a.Timeout).Sub(a.read), limit), 0)
 	}
 	return deadlines{a.read.Add(timeout - min(timeout/lostTimeShare, maxLostTime)), a.read.Add(timeout)}
 }
@@ -157,7 +160,7 @@ func (c *connection) CaughtUp() {
 
 // enqueue reports false if the call would have to wait for a place.
 func (c *connection) enqueue(a arrival, request []byte) bool {
-	q, due := &c.server.bulk, a.deadlines()
+	q, due := &c.server.bulk, a.deadlines(maxWriteWait)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	b := c.batch

@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -228,10 +229,28 @@ func (b *batch) finish(unsent []unsentAnswer, refused []arrival) {
 	}
 }
 
+// deadline also reports whether it is near that of every call. A round's calls agree only on a wait of up to maxWriteWait.
+func (m *merge) deadline() (_ time.Time, suitsAll bool) {
+	if m.Repeatable() {
+		return m.round.due.last, true
+	}
+	due := m.batches[0].calls[0].deadlines(maxUnrepeatedWait)
+	for _, b := range m.batches {
+		for i := range b.calls {
+			own := b.calls[i].deadlines(maxUnrepeatedWait)
+			if due.last = earlier(due.last, own.last); own.first.After(due.first) {
+				due.first = own.first
+			}
+		}
+	}
+	return due.last, !due.first.After(due.last)
+}
+
 // write also reports whether the calls have had all their time, or have had to make way.
 func (m *merge) write() (outcomes []error, ended bool) {
 	r, s := m.round, m.round.server
-	ctx, release := context.WithDeadline(context.Background(), r.due.last)
+	deadline, suitsAll := m.deadline()
+	ctx, release := context.WithDeadline(context.Background(), deadline)
 	defer release()
 	ctx, makeWay := context.WithCancelCause(ctx)
 	defer makeWay(nil)
@@ -248,7 +267,7 @@ func (m *merge) write() (outcomes []error, ended bool) {
 	for _, b := range m.batches {
 		b.stopYielding()
 	}
-	return outcomes, ctx.Err() != nil
+	return outcomes, ctx.Err() != nil && (suitsAll || !errors.Is(ctx.Err(), context.DeadlineExceeded))
 }
 
 // Another's call, which this one shared, may use the next three after it has been freed.

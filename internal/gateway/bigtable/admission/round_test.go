@@ -14,7 +14,7 @@ func TestARoundHasOneTokenAndADeadlineThatSuitsAllItsCalls(t *testing.T) {
 	for i := range batches {
 		a := arrival{Stream: new(grpcconn.Stream), dating: dating{read: now, since: now}}
 		a.Authorization, a.Timeout = []string{"", "one", "other"}[r.IntN(3)], time.Duration(r.IntN(2000))*time.Millisecond
-		batches[i] = &batch{calls: []arrival{a}, due: a.deadlines(), bytes: r.IntN(smallBytes)}
+		batches[i] = &batch{calls: []arrival{a}, due: a.deadlines(maxWriteWait), bytes: r.IntN(smallBytes)}
 	}
 	rounds, placed := new(Server).roundsOf(batches), 0
 	for _, round := range rounds {

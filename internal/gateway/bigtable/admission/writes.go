@@ -38,11 +38,10 @@ func timeoutWithin(ctx context.Context, limit time.Duration) time.Duration {
 	if !ok {
 		return limit
 	}
-	left := time.Until(deadline)
-	return min(limit, left-replyTimeOf(left))
+	return timeoutOf(time.Until(deadline), limit)
 }
 
-func timeoutOf(left time.Duration) time.Duration { return min(maxWriteWait, left-replyTimeOf(left)) }
+func timeoutOf(left, limit time.Duration) time.Duration { return min(limit, left-replyTimeOf(left)) }
 
 // ReplyTime is how long before its deadline a call is to be answered.
 func ReplyTime(deadline time.Time) time.Duration { return replyTimeOf(time.Until(deadline)) }

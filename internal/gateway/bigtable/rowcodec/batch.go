@@ -86,10 +86,17 @@ func (b *Batch) addCells(cells []cell.Cell) {
 	b.scratch = cells
 }
 
-func (b *Batch) addRow(cells []cell.Cell) {
+func asksForServerTime(cells []cell.Cell) bool {
 	for i := range cells {
-		b.stamped = b.stamped || cells[i].Timestamp == cell.ServerTime
+		if cells[i].Timestamp == cell.ServerTime {
+			return true
+		}
 	}
+	return false
+}
+
+func (b *Batch) addRow(cells []cell.Cell) {
+	b.stamped = b.stamped || asksForServerTime(cells)
 	b.cells.AddRow(cells)
 	b.entries = append(b.entries, len(cells))
 }

@@ -40,6 +40,9 @@ func (s *Single) ends(rest fields, profileTag byte) bool {
 // Row returns its key.
 func (s *Single) Row() []byte { return s.cells[0].Row }
 
+// Idempotent is as for a Batch.
+func (s *Single) Idempotent() bool { return !asksForServerTime(s.cells) }
+
 // AddSingle appends it as an entry.
 func (b *Batch) AddSingle(s *Single) { b.addRow(s.cells) }
 
