@@ -5,6 +5,7 @@ package accidents
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -185,5 +186,41 @@ func TestTheFlagThatConfirmedFoldersIsRefused(t *testing.T) {
 	err := newCluster(t, setup{}).tern("store", "--replaceable-disks")
 	if err == nil || !strings.Contains(err.Error(), "tern forget-disk NAME") {
 		t.Errorf("the node says %v", err)
+	}
+}
+
+// B670, B770. Of four storage nodes under load, one repairs its notes. Two then run on wrong folders, which are thrown away at a power cut.
+func TestFaultsOfWitnessesUnderLoadNeedNobody(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{domains: []string{"a", "b", "c", "d"}})
+	c.fill("t")
+	load := c.startLoad("load")
+	c.crash("store4")
+	notes := filepath.Join(c.dir("store4"), "data", "witness.900.notes")
+	c.must("damaging the notes", os.WriteFile(notes, []byte("damaged"), 0o600))
+	c.start("store4")
+	c.must("their repair", c.within(timeout, func() error {
+		if _, err := os.Stat(notes); err == nil {
+			return fmt.Errorf("%s is still there", notes)
+		}
+		return c.check()
+	}))
+	for _, store := range []string{"store1", "store2"} {
+		c.crash(store)
+		c.unmount(store)
+		c.start(store)
+		mustSay(c, "forget-disk "+store, "status")
+		c.must("the refill", c.within(timeout, c.check))
+		load.mustProgress()
+	}
+	c.powerCut()
+	c.remount("store1", "store2")
+	c.mustServe()
+	load.mustProgress()
+	load.stop()
+	c.mustSurvive()
+	mustNeedNobody(c)
+	if strings.Contains(c.log("master1"), "confirmed a storage node's") {
+		t.Error("a folder had to be confirmed")
 	}
 }

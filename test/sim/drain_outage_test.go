@@ -3,11 +3,14 @@ package sim
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -146,5 +149,65 @@ func TestADestroyedNodeLeavesTheStatusWithoutAPerson(t *testing.T) {
 		st.awaitNeed(st.stores[0].Name, true)
 		st.awaitRepair()
 		st.awaitNeed(st.stores[0].Name, false)
+	})
+}
+
+// B772. The old nodes boot once without their disks, after they have left their volumes and before those are copied.
+func TestBugAFormerMemberOnAnEmptyFolderCountsAsListed(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		old, resume := st.drainAllStores(false)
+		defer resume()
+		restart := all(old[0].kill(), old[1].kill(), old[2].kill())
+		time.Sleep(25 * time.Second)
+		restart()
+		time.Sleep(10 * time.Second)
+		var own []*disk.Memory
+		for _, n := range old {
+			own = append(own, restartOnDisk(n, disk.NewMemory()))
+		}
+		time.Sleep(time.Minute)
+		for i, n := range old {
+			restartOnDisk(n, own[i])
+		}
+		time.Sleep(10 * time.Second)
+		for i := range 8 {
+			st.expect(fmt.Sprint(i), "kept")
+		}
+	})
+}
+
+// Nothing is copied while nodes are drained, undrained and stopped at random. The rows stay readable, and no name stays in the end.
+func TestChainsOfDrainsKeepEveryCopyInSight(t *testing.T) {
+	withSomeSeeds(t, 64, func(t *testing.T, seed uint64, _ *tally) {
+		r, s := rand.New(rand.NewPCG(seed, 1)), calm()
+		s.seed, s.LostAfter = seed, 10*time.Second
+		simulateStage(t, s, func(st *stage) {
+			_, resume := st.drainAllStores(r.IntN(2) == 0)
+			for range 8 {
+				switch n := pick(r, st.stores); r.IntN(3) {
+				case 0:
+					_, _ = st.admin.Drain(st.within(5*time.Second), n.Name) // It is refused if too few would be left.
+				case 1:
+					_ = st.admin.CancelDrain(st.within(5*time.Second), n.Name)
+				default:
+					restart := toEach([]*node{n, pick(r, st.stores)}, (*node).kill)
+					time.Sleep(20 * time.Second)
+					restart()
+				}
+				time.Sleep(5 * time.Second)
+			}
+			for i := range 8 {
+				st.expect(fmt.Sprint(i), "kept")
+			}
+			resume()
+			st.eventually(repairLimit, func(ctx context.Context) error {
+				volumes, err := st.registry.Volumes(ctx)
+				if i := slices.IndexFunc(volumes, func(v registry.Volume) bool { return len(v.Former) > 0 }); i >= 0 {
+					err = fmt.Errorf("a volume is %+v", volumes[i])
+				}
+				return err
+			})
+			st.awaitRepair()
+		})
 	})
 }

@@ -72,6 +72,13 @@ func requireKeptOnReturn(t *testing.T, s setting, words string, lose func(*stage
 	for name, meanwhile := range map[string]func(*stage, *node){
 		"at once":                               func(*stage, *node) {},
 		"after writes, flushes and collections": func(st *stage, _ *node) { st.workFor(4 * time.Minute) },
+		"after more power cuts": func(st *stage, _ *node) {
+			for range 3 {
+				st.workFor(20 * time.Second)
+				toEach(st.nodes(), switchOff)() // A blackout would put etcd back on its first folder.
+				st.expect("a", "old")
+			}
+		},
 		"after it has been given up and replaced": func(st *stage, absent *node) {
 			st.addNodes("added", 1, absent.run)
 			st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.ForgetStore(ctx, absent.Name) })

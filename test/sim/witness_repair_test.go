@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -13,15 +15,23 @@ import (
 	"github.com/terntables/tern/test/sim/world"
 )
 
-// restartWithDamagedNotes waits until the check has found them, and then until it passes.
-func (st *stage) restartWithDamagedNotes(n *node) {
+const damagedNotes = "witness.900.notes"
+
+// damageNotes is for a node that is down.
+func (st *stage) damageNotes(n *node) {
 	st.t.Helper()
-	const name = "witness.900.notes"
-	restart, folder := n.kill(), n.Disk().Mount()
-	f, err := folder.Edit(name)
+	folder := n.Disk().Mount()
+	f, err := folder.Edit(damagedNotes)
 	st.must(err)
 	_, err = f.WriteAt(bytes.Repeat([]byte{0x55}, 64), 0)
 	st.must(errors.Join(err, f.Sync(), f.Close(), folder.SyncNames()))
+}
+
+// restartWithDamagedNotes waits until the check has found them, and then until it passes.
+func (st *stage) restartWithDamagedNotes(n *node) {
+	st.t.Helper()
+	restart := n.kill()
+	st.damageNotes(n)
 	allow := st.always(world.Lose, func(s world.Step) bool { return strings.Contains(s.On, "/heads/") })
 	restart()
 	st.eventually(serviceLimit, func(ctx context.Context) error {
@@ -32,7 +42,7 @@ func (st *stage) restartWithDamagedNotes(n *node) {
 		return err
 	})
 	allow()
-	if st.awaitRepair(); slices.Contains(namesOn(n), name) {
+	if st.awaitRepair(); slices.Contains(namesOn(n), damagedNotes) {
 		st.t.Error("the check passes beside damaged notes")
 	}
 }
@@ -75,5 +85,35 @@ func TestBugAMastersDamagedNotesStay(t *testing.T) {
 		st.put("a", "acknowledged")
 		st.restartWithDamagedNotes(st.masters[1])
 		st.expect("a", "acknowledged")
+	})
+}
+
+// Two storage nodes and a master find their notes damaged, and the power goes again and again while the logs roll.
+func TestPowerCutsDuringTheRepairOfNotesLoseNothing(t *testing.T) {
+	inSomeLayouts(t, 64, func(st *stage, r *rand.Rand) {
+		acknowledged := st.flushedAndLogged()
+		damaged := []*node{st.stores[0], st.stores[len(st.stores)-1], pick(r, st.masters)}
+		for cut := range 3 {
+			restore := st.blackout(r)
+			if cut == 0 {
+				for _, n := range damaged {
+					st.damageNotes(n)
+				}
+			}
+			restore()
+			for i, until := 0, time.Now().Add(time.Duration(1+r.IntN(12_000))*time.Millisecond); time.Now().Before(until); i++ {
+				if row := fmt.Sprint("b", cut, "-", i); put(st.within(time.Until(until)), st.admin, row, "meanwhile") == nil {
+					acknowledged[row] = "meanwhile"
+				}
+				time.Sleep(50 * time.Millisecond)
+			}
+		}
+		st.awaitRepair()
+		for _, n := range damaged {
+			if slices.Contains(namesOn(n), damagedNotes) {
+				st.t.Errorf("the check passes, and %v has damaged notes", n)
+			}
+		}
+		st.expectAfterAPowerCut(acknowledged)
 	})
 }

@@ -12,11 +12,11 @@ import (
 
 // Listings cannot show that a file is only on a node that is away. The catalog can, so the collector says what it needs.
 
-// awaitedFormer returns the former members that could not be listed, unless a person has given them up, or the members
-// have a sound copy of every segment and of every file that the collector has found to be needed.
+// awaitedFormer returns the former members whose confirmed folders could not be listed, unless a person has given them up,
+// or the members have a sound copy of every segment and of every file that the collector has found to be needed.
 func (rm *Manager) awaitedFormer(vl *volumeListing, v files.Volume, subjects []*subject) []*files.Node {
 	unlisted := slices.DeleteFunc(slices.Clone(v.Former), func(n *files.Node) bool {
-		return vl.listings[slices.Index(vl.nodes, n)].err == nil || n.Forgotten()
+		return vl.listings[slices.Index(vl.nodes, n)].err == nil && !n.Unconfirmed() || n.Forgotten()
 	})
 	rm.mu.Lock()
 	needs := rm.needs[v.ID]

@@ -21,7 +21,7 @@ const (
 	countPerServer = 10 * time.Millisecond
 )
 
-// count shows when a disk has been replaced by an old copy of itself. While logs or files are
+// count shows when a disk has been replaced by an old copy of itself. While logs, files or notes are
 // being written, it rises about once a second: first on the disk, then in the
 // registry. So a disk that is behind the registry has gone back. One that is not may
 // still have lost the last second.

@@ -25,6 +25,7 @@ func (s *store) witness(ctx context.Context, r *storerpc.WitnessRequest) (*store
 	if err := s.notes.Keep(ctx, r.Name, r.Synced); err != nil {
 		return nil, err
 	}
+	s.appended.Store(true) // Or an old copy of the folder would pass for one that has had no notes.
 	if s.fences.dead(r.Name.File.Writer) {
 		return nil, fenced(r.Name.File.Writer) // The note may come too late for the seal.
 	}

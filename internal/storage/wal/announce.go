@@ -95,11 +95,12 @@ func (w *Writer) inReach(nodes, pair []*files.Node) (left []*files.Node) {
 }
 
 // standInWitnesses picks some of the nodes that could remember a roll, though the last holder's whole domain is down.
+// They need not have sound notes.
 func standInWitnesses(view *files.View, holders []*files.Node) (standIns []*files.Node) {
-	fit, chosen := fitWitnesses(view), map[int]int{}
+	fit, chosen := runningMembers(view, func(n *files.Node) bool { return !n.Unconfirmed() }), map[int]int{}
 	for _, i := range rand.Perm(len(view.Nodes)) {
 		n := view.Nodes[i]
-		if beside := besideWhich(holders, n); fit[n] && !n.Unconfirmed() && !among(holders, n) && beside != leftOut && chosen[beside] < standInsEach {
+		if beside := besideWhich(holders, n); fit[n] && !among(holders, n) && beside != leftOut && chosen[beside] < standInsEach {
 			standIns = append(standIns, n)
 			chosen[beside]++
 		}

@@ -24,12 +24,17 @@ func besideWhich(holders []*files.Node, n *files.Node) int {
 	return slices.IndexFunc(holders, func(h *files.Node) bool { return h.Domain == n.Domain })
 }
 
-// fitWitnesses returns the nodes that run, have sound notes and are in some volume. One that is in none is being drained, and will not be there for a seal.
+// fitWitnesses returns the nodes that a segment may name.
 func fitWitnesses(view *files.View) map[*files.Node]bool {
+	return runningMembers(view, func(n *files.Node) bool { return !n.Behind() && !n.Condition().NotesDamaged })
+}
+
+// runningMembers returns the nodes that run, match and are in some volume. One that is in none is being drained, and will not be there for a seal.
+func runningMembers(view *files.View, matches func(*files.Node) bool) map[*files.Node]bool {
 	fit := make(map[*files.Node]bool, len(view.Nodes))
 	for _, volume := range view.Volumes {
 		for _, n := range volume.Nodes {
-			fit[n] = n.Away() == 0 && !n.Behind() && !n.Condition().NotesDamaged
+			fit[n] = n.Away() == 0 && matches(n)
 		}
 	}
 	return fit
@@ -65,10 +70,12 @@ func (l *activeSegment) chooseWitnesses(view *files.View, seed uint64) []*files.
 	if !slices.ContainsFunc(chosen, (*files.Node).Unconfirmed) {
 		return chosen
 	}
-	// An unconfirmed folder may be thrown away, so it is named only if the others are not enough.
+	// An unconfirmed folder may be thrown away, so it is named only if the others are not enough, and never beside a holder on
+	// such a folder. If both nodes went back to their own disks, a seal would lack that holder's copy and wait for the notes.
 	maps.DeleteFunc(fit, func(n *files.Node, _ bool) bool { return n.Unconfirmed() })
 	confirmed := chooseWitnesses(view, fit, l.nodes(), seed)
-	if len(confirmed) >= len(chosen) || len(confirmed) > 0 && (l.leftOut != nil || besideWhich(l.nodes(), confirmed[0]) == elsewhere) {
+	suffice := len(confirmed) >= len(chosen) || len(confirmed) > 0 && (l.leftOut != nil || besideWhich(l.nodes(), confirmed[0]) == elsewhere)
+	if suffice || slices.ContainsFunc(l.nodes(), (*files.Node).Unconfirmed) {
 		return confirmed
 	}
 	return chosen
