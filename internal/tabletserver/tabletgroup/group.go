@@ -110,8 +110,9 @@ type Group struct {
 	splitDue    notify.Signal
 	reviews     reviewSchedule
 
-	rearranged   notify.Broadcast
-	waitingReads atomic.Int32 // Reads that are in AwaitReplay or resolve.
+	rearranged     notify.Broadcast
+	waitingReads   atomic.Int32 // Reads that are in AwaitReplay or resolve.
+	waitingUpdates atomic.Int32 // In beginUpdate.
 
 	advice     atomic.Pointer[Advice]
 	totals     atomic.Pointer[totals]

@@ -60,12 +60,25 @@ func (tg *Group) NewTxn(table ids.Table) *Txn {
 	}
 }
 
+// maxWaitingUpdates is how many updates may wait for others' places before only those that have been given a place do: see late.Queue.
+// Waiting updates must not fill the server's room for updates, or the owners of the places could not come back to take them.
+const maxWaitingUpdates = 64
+
+func (tg *Group) beginUpdate(ctx context.Context, validity *late.Validity, row late.Row) (commit.Attempt, error) {
+	timeout := admission.MaxDelay
+	defer tg.waitingUpdates.Add(-1)
+	if tg.waitingUpdates.Add(1) > maxWaitingUpdates && (validity == nil || validity.Place == 0) {
+		timeout = 0
+	}
+	return tg.commits.Begin(ctx, validity, []late.Row{row}, timeout)
+}
+
 // Update returns a client's transaction on one row, which it has locked. Call end when the request is answered.
 func (tg *Group) Update(
 	ctx context.Context, table ids.Table, row []byte, validity *late.Validity, fingerprint rowlock.Fingerprint,
 ) (_ *Txn, end func(), _ error) {
 	tg.Scheduler.NoteInteractive()
-	attempt, err := tg.commits.Begin(ctx, validity, []late.Row{late.RowOf(table, row)}, admission.MaxDelay)
+	attempt, err := tg.beginUpdate(ctx, validity, late.RowOf(table, row))
 	if err != nil {
 		return nil, nil, err
 	}
