@@ -22,16 +22,13 @@ type Doubt struct {
 }
 
 // Doubt comes before a client's read. It returns nil if the read need not wait.
-// If many changes have been given up at once, it waits until they are indexed, and fails if that takes longer than timeout.
+// If many changes have been given up at once, and the table has any under way, it waits until they are indexed, and fails if that takes longer than timeout.
 func (p *Pipeline) Doubt(ctx context.Context, table ids.Table, ranges []keys.Range, timeout time.Duration) (*Doubt, error) {
 	in := &p.inFlight
 	in.mu.Lock()
 	in.awaitPlacing()
-	if in.caughtUp == nil && !in.advance() {
-		in.caughtUp = make(chan struct{})
-		go in.catchUp()
-	}
-	if caughtUp := in.caughtUp; caughtUp != nil {
+	in.index()
+	if caughtUp := in.caughtUp; caughtUp != nil && in.ofTable[table] > 0 {
 		in.mu.Unlock()
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()

@@ -66,6 +66,9 @@ func fleetRows(batch, n int) (rows []string) {
 	return rows
 }
 
+// briefly is over before the timer has indexed anything.
+const briefly = indexEvery / 2
+
 func TestTheWorkOfAReadDoesNotGrowWithTheBacklog(t *testing.T) {
 	const rowsEach, reads = 50, 200
 	for _, writes := range []int{20, 4000} {
@@ -73,10 +76,10 @@ func TestTheWorkOfAReadDoesNotGrowWithTheBacklog(t *testing.T) {
 			r := newRig(t)
 			in := &r.inFlight
 			for i := range writes {
-				r.write(r.terms(time.Second), fleetRows(i, rowsEach)...)
+				r.write(r.terms(briefly), fleetRows(i, rowsEach)...)
 				r.write(r.terms(time.Hour), "waiting")
 			}
-			time.Sleep(time.Second)
+			time.Sleep(briefly)
 			in.mu.Lock()
 			in.advance()
 			in.mu.Unlock()
@@ -107,13 +110,54 @@ func TestTheWorkOfAReadDoesNotGrowWithTheBacklog(t *testing.T) {
 	}
 }
 
+// backlog commits more rows than a read would index.
+func (r *rig) backlog(lasts time.Duration) {
+	for i := range 100 {
+		r.write(r.terms(lasts), fleetRows(i, stepsAtOnce/10)...)
+	}
+}
+
+func TestTheFirstReadAfterALongStallFindsTheBacklogIndexed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for round := range 2 { // The timer rests in between.
+			r.backlog(time.Second)
+			time.Sleep(2 * time.Second)
+			in := &r.inFlight
+			in.mu.Lock()
+			left, armed := len(in.byEnd), in.armed
+			in.mu.Unlock()
+			if left > 0 || armed || r.doubt(1, keys.Range{}) == nil {
+				t.Errorf("round %d: %d writes are left to the read, and the timer is armed: %t", round, left, armed)
+			}
+		}
+	})
+}
+
+func TestAReadDoesNotWaitWhileOtherTablesAreIndexed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.backlog(time.Millisecond)
+		time.Sleep(time.Millisecond)
+		r.inFlight.mu.Lock()
+		r.inFlight.caughtUp = make(chan struct{}) // As if the goroutine got no core.
+		r.inFlight.mu.Unlock()
+		if d, err := r.Doubt(t.Context(), 2, []keys.Range{{}}, time.Second); d != nil || err != nil {
+			t.Errorf("a read of another table returned %v, %v", d, err)
+		}
+		if _, err := r.Doubt(t.Context(), 1, []keys.Range{{}}, time.Second); err == nil {
+			t.Error("a read of the same table went ahead")
+		}
+	})
+}
+
 func TestRecordsWhoseCallsEndedEarlyAreForgottenThoughNobodyReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		for range 100 {
-			r.write(r.terms(time.Second), "row")
+			r.write(r.terms(briefly), "row")
 		}
-		time.Sleep(time.Second)
+		time.Sleep(briefly)
 		for range 100 {
 			rec, position := r.write(r.terms(time.Second), "row")
 			r.log.sync(position)
@@ -124,20 +168,22 @@ func TestRecordsWhoseCallsEndedEarlyAreForgottenThoughNobodyReads(t *testing.T) 
 }
 
 func TestACalmWriteAndReadAllocateNothing(t *testing.T) {
-	r := newRig(t)
-	r.log.discards = true
-	terms, tablets, ranges := r.terms(time.Hour), new(fakeTablets), []keys.Range{{}}
-	rec, rows := recordOf(1, fleetRows(0, 100)...)
-	allocations := testing.AllocsPerRun(100, func() {
-		tablets.applied = 0
-		position, err := r.Commit(rec, tablets, Attempt{Validity: terms}, rows)
-		d, _ := r.Doubt(context.Background(), 1, ranges, 0)
-		if r.log.durable = position; err != nil || d != nil || !r.Release(rec) {
-			t.Fatal(err, d)
-		}
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.log.discards = true
+		terms, tablets, ranges := r.terms(time.Hour), new(fakeTablets), []keys.Range{{}}
+		rec, rows := recordOf(1, fleetRows(0, 100)...)
+		allocations := testing.AllocsPerRun(100, func() {
+			tablets.applied = 0
+			position, err := r.Commit(rec, tablets, Attempt{Validity: terms}, rows)
+			d, _ := r.Doubt(context.Background(), 1, ranges, 0)
+			if r.log.durable = position; err != nil || d != nil || !r.Release(rec) {
+				t.Fatal(err, d)
+			}
+		})
+		testkit.Equal(t, "allocations", allocations, 0)
+		testkit.Equal(t, "steps", r.inFlight.steps, 0)
 	})
-	testkit.Equal(t, "allocations", allocations, 0)
-	testkit.Equal(t, "steps", r.inFlight.steps, 0)
 }
 
 func TestConcurrentWritesAreAppliedInLogOrderAndNoneLandsAfterARead(t *testing.T) {

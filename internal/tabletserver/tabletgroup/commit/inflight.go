@@ -16,6 +16,9 @@ import (
 // stepsAtOnce bounds the work of one hold of inFlight.mu, to about a millisecond. A step looks at one flight, cancellation or cell.
 const stepsAtOnce = 2048
 
+// indexEvery is how often given-up flights are indexed though nobody reads. The first read after a long stall of the log would otherwise wait for them all.
+const indexEvery = 250 * time.Millisecond
+
 // flight is a change with terms that can no longer be refused, and is not known to be durable: a record or a drop of rows.
 type flight struct {
 	table    ids.Table
@@ -52,7 +55,7 @@ func (f *flight) terms(yield func(late.Validity) bool) {
 }
 
 // inFlight knows which flights have been given up. A flight that becomes durable in time only enters byEnd and unnamed, and leaves them.
-// Any other work is done once for each flight, when a read first needs it.
+// Any other work is done once for each flight, when a read first needs it or within indexEvery.
 type inFlight struct {
 	guard *late.Guard
 	log   Log
@@ -66,7 +69,8 @@ type inFlight struct {
 	placed       sync.Cond
 
 	// byEnd has each flight until it is durable or all its rows are in rows or drops.
-	byEnd flightHeap
+	byEnd   flightHeap
+	ofTable map[ids.Table]int // Counts those.
 	// Each flight of byEnd is in unnamed or byName. It moves when the guard has counted more cancellations than unnamedSince.
 	unnamed      []*flight
 	unnamedSince uint64
@@ -76,6 +80,9 @@ type inFlight struct {
 	// These have the rows of the flights that were given up.
 	rows  rowIndex
 	drops map[ids.Table][]droppedRange // Disjoint, and in key order.
+
+	timer *time.Timer // Calls tick. Nil before the first flight.
+	armed bool        // It is while byEnd has any.
 
 	caughtUp chan struct{} // Nil unless a goroutine is doing the steps that were too many for a read. It closes this.
 	steps    int           // How many have ever been done.
@@ -89,6 +96,7 @@ type droppedRange struct {
 
 func (in *inFlight) init(guard *late.Guard, log Log) {
 	in.guard, in.log, in.placed.L = guard, log, &in.mu
+	in.ofTable = map[ids.Table]int{}
 	in.byName, in.drops = map[late.Name]map[*flight]struct{}{}, map[ids.Table][]droppedRange{}
 }
 
@@ -156,6 +164,8 @@ func (in *inFlight) release(f *flight) bool {
 // add is given the guard's count of cancellations from before the flight's terms were checked. It needs in.mu.
 func (in *inFlight) add(f *flight, cancellations uint64) {
 	heap.Push(&in.byEnd, f)
+	in.ofTable[f.table]++
+	in.arm()
 	if len(in.unnamed) == 0 || cancellations < in.unnamedSince {
 		in.unnamedSince = cancellations
 	}
@@ -167,6 +177,9 @@ func (in *inFlight) add(f *flight, cancellations uint64) {
 func (in *inFlight) remove(f *flight) {
 	if f.inHeap != 0 {
 		heap.Remove(&in.byEnd, f.inHeap-1)
+		if in.ofTable[f.table]--; in.ofTable[f.table] == 0 {
+			delete(in.ofTable, f.table)
+		}
 	}
 	in.leaveUnnamed(f)
 	for _, name := range f.names {
@@ -212,6 +225,33 @@ func (in *inFlight) advance() bool {
 		}
 	}
 	return false
+}
+
+// index is advance, with a goroutine for the steps that are left. It needs in.mu.
+func (in *inFlight) index() {
+	if in.caughtUp == nil && !in.advance() {
+		in.caughtUp = make(chan struct{})
+		go in.catchUp()
+	}
+}
+
+// arm needs in.mu.
+func (in *inFlight) arm() {
+	if in.timer == nil {
+		in.timer = time.AfterFunc(indexEvery, in.tick)
+	} else if !in.armed {
+		in.timer.Reset(indexEvery)
+	}
+	in.armed = true
+}
+
+func (in *inFlight) tick() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.armed = false
+	if in.index(); len(in.byEnd) > 0 {
+		in.arm()
+	}
 }
 
 // catchUp does the steps that advance has left, and lets commits in between.
