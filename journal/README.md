@@ -423,6 +423,8 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [1170](1170-an-upgrade-stops-the-cluster.md) An upgrade stops the cluster
 - [1205](1205-what-was-weakened-since-0.1.0.md) What was weakened since 0.1.0
 - [1206](1206-the-check-of-imports-buckets-and-revocations.md) The check of imports, buckets and revocations
+- [1200](1200-the-check-of-one-session-salts-and-cuts.md) The check of one MQTT session, of salts and of moved cuts
+- [1220](1220-the-check-of-the-bigtable-gateway.md) The check of the Bigtable gateway
 
 ## Bugs
 

@@ -649,3 +649,11 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2732](2732-b732-a-trace-outlived-its-token.md) B732: a trace went on after its token was revoked
 - [2733](2733-b733-text-passed-for-a-decimal-point.md) B733: text passed for a decimal point, and some commas were overlooked
 - [2734](2734-b734-influxdbs-defaults-were-dropped.md) B734: a value that only InfluxDB's `#default` had was dropped in silence
+- [2722](2722-b722-a-lost-connection-leaves-letters.md) B722: each lost connection to an MQTT broker left needless dead letters
+- [2723](2723-b723-a-standby-names-the-wrong-session-to-retire.md) B723: after an upgrade, a standby's refusal gave the command that retires the session to be kept
+- [2760](2760-b760-a-future-cell-slowed-an-upgraded-tablet.md) B760: one cell from the future slowed every Bigtable write to an upgraded tablet
+- [2761](2761-b761-an-ambiguous-correction-failed-its-neighbours.md) B761: an ambiguous correction failed the other entries for its row
+- [2762](2762-b762-merged-writes-with-the-servers-time-ended-early.md) B762: small writes with the server's time still ended after 30 s
+- [2780](2780-b780-a-removed-flags-variable-was-passed-over.md) B780: the variable of `--replaceable-disks` was passed over
+- [2781](2781-b781-an-old-server-was-called-cut-off.md) B781: the status took a server of an earlier version for one that is cut off
+- [2782](2782-b782-no-table-reached-its-size-limit.md) B782: no table reached its size limit

@@ -155,7 +155,7 @@ const (
 	Split                // Cut one tablet at Order.Keys.
 	Merge                // Join two adjacent tablets.
 	Cancel               // Raise the epoch and record Order.Ticket, as DropRows does, but delete nothing.
-	Vacate               // If one tablet's start is no prefix of its first row, cut off its keys that have no rows, for the caller to merge leftwards. Done says that it does.
+	Vacate               // Cut off the rowless start of one tablet, unless its first row begins so. Done says that the caller is to merge that leftwards.
 )
 
 // Order applies to a tablet only if the server has it with just that range and

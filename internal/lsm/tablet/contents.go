@@ -29,6 +29,17 @@ type Slice struct {
 	MinTimestamp int64    `cbor:"6,keyasint,omitempty"` // Of the puts.
 	MaxTimestamp int64    `cbor:"7,keyasint,omitempty"`
 	Families     []string `cbor:"8,keyasint,omitempty"`
+
+	// These four share a word, since slices are half of an idle tablet's memory.
+
+	// Rewrites is the most compactions that any of the section's cells has been through.
+	Rewrites int32 `cbor:"20,keyasint,omitempty"`
+	// Versions says that some column of the section has more than one cell.
+	Versions bool `cbor:"9,keyasint,omitempty"`
+	// CutStart and CutEnd say that Range leaves out that end of the section, after a split or a drop.
+	CutStart bool `cbor:"23,keyasint,omitempty"`
+	CutEnd   bool `cbor:"24,keyasint,omitempty"`
+
 	// These serve only for guessing how much is dead.
 	Rows            int64 `cbor:"13,keyasint,omitempty"`
 	RowDeletes      int64 `cbor:"14,keyasint,omitempty"` // Those of Deletes that take a whole row or family.
@@ -57,16 +68,6 @@ type Slice struct {
 	TimesPerRow int64 `cbor:"21,keyasint,omitempty"`
 	// Qualifiers holds those of all the section's cells, so that a read of other columns can pass over it. It may be nil.
 	Qualifiers *keys.Range `cbor:"22,keyasint,omitempty"`
-
-	// These four share a word, since slices are half of an idle tablet's memory.
-
-	// Rewrites is the most compactions that any of the section's cells has been through.
-	Rewrites int32 `cbor:"20,keyasint,omitempty"`
-	// Versions says that some column of the section has more than one cell.
-	Versions bool `cbor:"9,keyasint,omitempty"`
-	// CutStart and CutEnd say that Range leaves out that end of the section, after a split or a drop.
-	CutStart bool `cbor:"23,keyasint,omitempty"`
-	CutEnd   bool `cbor:"24,keyasint,omitempty"`
 
 	// DroppedAt is the horizon of the first drop that took rows from the slice, or zero. The section still has them.
 	DroppedAt int64 `cbor:"25,keyasint,omitempty"`

@@ -173,9 +173,21 @@ func checkSettings(s wire.OffsiteSettings) error {
 	return nil
 }
 
+// settingsAfter returns the settings that a request makes of a record's.
+func settingsAfter(request *wire.StartOffsiteRequest, record registry.Offsite) wire.OffsiteSettings {
+	if request.Change == nil || record.Settings == (wire.OffsiteSettings{}) {
+		return request.Settings
+	}
+	return record.Settings.Changed(*request.Change)
+}
+
 // StartCopy answers wire.StartOffsite. For a folder that the cluster has used, it is also a person's word that no other cluster should write there.
 func (m *Manager) StartCopy(ctx context.Context, request *wire.StartOffsiteRequest) (*wire.OffsiteStatus, error) {
-	if err := checkSettings(request.Settings); err != nil {
+	before, err := m.Registry.Offsite(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkSettings(settingsAfter(request, before)); err != nil {
 		return nil, err
 	}
 	folder, err := m.folderUnder(ctx, strings.TrimRight(request.URL, "/"))
@@ -200,23 +212,19 @@ func (m *Manager) StartCopy(ctx context.Context, request *wire.StartOffsiteReque
 	}
 	m.startLoops()
 	defer m.roundDue.Raise()
-	_, err = m.changeRecord(ctx, func(o *registry.Offsite) error {
+	after, err := m.changeRecord(ctx, func(o *registry.Offsite) error {
 		if _, foreign := firstForeign(*o, recent); foreign || o.URL != folder.URL {
 			o.URL, o.Generation, o.Last = folder.URL, mathrand.Uint64(), registry.LastPoint{}
 			o.Number = max(o.Number, newest.Number) + 1
 			o.Seen = newest.Number
 		}
-		settings := request.Settings
-		if request.Change != nil && o.Settings != (wire.OffsiteSettings{}) {
-			settings = o.Settings.Changed(*request.Change)
-		}
-		o.Settings, o.Stopped = settings, false
-		return checkSettings(settings)
+		o.Settings, o.Stopped = settingsAfter(request, *o), false
+		return checkSettings(o.Settings)
 	})
 	if err != nil {
 		return nil, lead.Halfway(err)
 	}
-	m.Log.Info("started the off-site copy", "event", "admin", "url", folder.URL, "every", request.Settings.Every, "history", request.Settings.History)
+	m.Log.Info("started the off-site copy", "event", "admin", "url", folder.URL, "every", after.Settings.Every, "history", after.Settings.History)
 	return m.Status(ctx, nil)
 }
 
