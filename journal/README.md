@@ -425,6 +425,9 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [1206](1206-the-check-of-imports-buckets-and-revocations.md) The check of imports, buckets and revocations
 - [1200](1200-the-check-of-one-session-salts-and-cuts.md) The check of one MQTT session, of salts and of moved cuts
 - [1220](1220-the-check-of-the-bigtable-gateway.md) The check of the Bigtable gateway
+- [1182](1182-record-of-the-main-job-after-the-fixes.md) The main job after the last losses were fixed
+- [1215](1215-the-check-of-the-commit-step.md) The check of the commit step, the client's options, and the design of the write path
+- [1225](1225-the-check-of-witnesses-and-former-members.md) The check of witnesses and former members
 
 ## Bugs
 

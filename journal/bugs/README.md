@@ -657,3 +657,10 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2780](2780-b780-a-removed-flags-variable-was-passed-over.md) B780: the variable of `--replaceable-disks` was passed over
 - [2781](2781-b781-an-old-server-was-called-cut-off.md) B781: the status took a server of an earlier version for one that is cut off
 - [2782](2782-b782-no-table-reached-its-size-limit.md) B782: no table reached its size limit
+- [2750](2750-b750-a-burst-stops-a-hot-row.md) B750: after a burst, a hot row never came back
+- [2751](2751-b751-the-first-reads-after-a-stall-wait-for-its-backlog.md) B751: the first reads after a stall waited for its whole backlog
+- [2770](2770-b770-a-recovery-waited-for-a-wrong-folder.md) B770: a recovery waited for a witness's wrong folder
+- [2771](2771-b771-an-old-copy-of-a-witness-was-believed.md) B771: an old copy of a witness's folder was believed
+- [2772](2772-b772-a-former-member-on-an-empty-folder.md) B772: a former member on an empty folder counted as listed
+- [2773](2773-b773-damaged-notes-excused-a-node-from-a-roll.md) B773: damaged notes excused a node from remembering a roll
+- [2774](2774-b774-a-witness-forgot-its-named-disk.md) B774: a witness forgot the disk that a segment named
