@@ -16,6 +16,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/gateway/bridge/kafka"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 // noise does not compress.
@@ -103,14 +104,17 @@ func TestBugACompressedBacklogIsInflatedALittleAtATime(t *testing.T) {
 	before := heap()
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	from, err := kafka.Open(ctx, kafka.Options{Brokers: []string{broker.addr}, Topics: []string{"fleet"}, Log: slog.New(slog.DiscardHandler)})
+	from, err := kafka.Open(ctx, kafka.Options{
+		Brokers: []string{broker.addr}, Topics: []string{"fleet"}, Group: "g", Log: slog.New(slog.DiscardHandler),
+		TakeOffsets: func(context.Context, []schema.OffsetKey) (schema.Offsets, error) { return schema.Offsets{}, nil },
+	})
 	testkit.Check(t, err)
 	defer from.Close()
 	next := map[int32]int64{}
 	for got := 0; got < messages; {
 		batch, err := from.Receive(ctx)
 		testkit.Check(t, err)
-		if got == 0 && heap()-before > 80 {
+		if got == 0 && len(batch.Messages) > 0 && heap()-before > 80 {
 			t.Errorf("the first fetch takes %d MiB", heap()-before)
 		}
 		for _, m := range batch.Messages {

@@ -2,7 +2,9 @@ package ingest
 
 import (
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,10 +13,12 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 
 	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/gateway/bridge"
 	"github.com/terntables/tern/internal/gateway/mapping"
 	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/storage/storefmt"
 )
 
 // setOffset commits one in the first partition. Kafka's tools give no metadata.
@@ -118,9 +122,15 @@ func TestAnOperatorMovesAGroupOnceAndIsAskedIfItsOffsetsAreLost(t *testing.T) {
 	r.writesJust(2, command)
 
 	r.tern("table drop readings.kafka-offsets").exits(0)
+	r.tern("backup create readings without").exits(0)
 	r.send(kafka.publish, "c", 3, "c")
 	r.tern("%s --timeout 2m", command).exits(1, "has lost it", "--trust-offsets")
 	r.writesJust(3, command+" --trust-offsets")
+
+	t.Log("B743: the backup has rows, and no offsets")
+	r.tern("table drop readings").exits(0)
+	r.tern("backup restore without readings").exits(0)
+	r.tern("%s --timeout 2m", command).exits(1, "a copy that has no offsets")
 }
 
 // B582. The deletion leaves nothing in the table that would bear the offsets out.
@@ -163,34 +173,104 @@ func TestBugAnUpgradeTakesOverTheOffsetsInKafkaOnce(t *testing.T) {
 	r.tern("%s --timeout 2m", command).exits(1, "a copy that has no offsets", "--reset-offsets")
 }
 
-// The first bridge is replaced between hearing that it has no successor, and committing its offset.
-func TestAReplacedBridgeMovesNoOffsetOfItsSuccessor(t *testing.T) {
+// B740. The offsets are flushed, and every copy of the log that has the rows is then lost.
+func TestBugABridgeSkipsNothingInSilenceAfterAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
-	r := newSmallRig(t)
-	m, err := mapping.New("{device}#{time}", "", "", mapping.Times{})
-	testkit.Check(t, err)
-	run := func(tenure *bridge.Tenure, start int64, confirm func() error) error {
-		b, err := bridge.New(t.Context(), bridge.Options{Client: r.client, Table: table, Mapping: m, Log: slog.New(slog.DiscardHandler)})
-		testkit.Check(t, err)
-		_, err = b.PrepareOffsets(t.Context())
-		testkit.Check(t, err)
-		from := scripted{make(chan bridge.Batch, 1), confirm}
-		from.batches <- bridge.Batch{Starts: []bridge.Commit{{Offset: schema.Offset{Position: schema.Position{Next: start}}, Tenure: tenure}}, Ack: func() {}}
-		close(from.batches)
-		return b.Run(t.Context(), from)
+	kafka, r := startKafka(t, kafkaOptions{}), newSmallRig(t)
+	command := kafka.command() + " --group g"
+	r.send(kafka.publish, "a", 30, "a")
+	r.writesJust(30, command)
+	r.tern("flush readings.kafka-offsets").exits(0)
+	r.killCluster()
+	for _, n := range r.cluster.WithRole(local.Store) {
+		testkit.Check(t, filepath.WalkDir(n.Dir, func(path string, entry fs.DirEntry, err error) error {
+			if name, ok := storefmt.ParseName(entry.Name()); ok && name.Segment && name.Group == ids.DataGroup {
+				return os.Remove(path)
+			}
+			return err
+		}))
 	}
-	holds := func() error { return nil }
-	testkit.Check(t, run(nil, 1, holds)) // So the client has nothing to ask before its next write.
+	r.restartCluster()
+	eventually(t, "the loss is accepted", func() bool { return r.client.AcceptLoss(t.Context(), r.cluster.WithRole(local.Server)[0].Name) == nil })
+	testkit.Equal(t, "the rows that are left", r.having("a"), 0)
+
+	r.tern("%s --timeout 2m", command).exits(1, "a loss has been accepted", "--reset-offsets")
+	kafka.setOffset("g", 0, "")
+	r.writesJust(30, command)
+	r.send(kafka.publish, "b", 2, "b")
+	r.writesJust(2, command)
+}
+
+// B742.
+func TestBugBridgesOfTwoTablesShareNoTopicInOneGroup(t *testing.T) {
+	t.Parallel()
+	kafka, r := startKafka(t, kafkaOptions{partitions: 4}), newSmallRig(t)
+	command := kafka.command() + " --group g"
+	first := r.bridge("%s", command)
+	r.send(kafka.publish, "a", 20, "a")
+	first.until("all is written", func() bool { return first.written() == 20 })
+	r.tern("backup create readings saved").exits(0)
+	r.tern("backup restore saved beside").exits(0)
+	r.tern("%s", strings.Replace(command, " readings ", " beside ", 1)).exits(1, "a bridge of another table", "--group")
+	r.send(kafka.publish, "b", 20, "b")
+	first.until("it has all partitions again", func() bool { return r.having("b") == 20 })
+
+	t.Log("the bridge of a dropped table makes way, though no message comes")
+	r.tern("table drop readings").exits(0)
+	r.tern("backup restore saved readings").exits(0)
+	first.exits(1, "readings")
+	r.writesJust(20, command)
+}
+
+// replaceable runs bridges that only commit the start of one partition.
+type replaceable struct{ *rig }
+
+func (r replaceable) prepare() *bridge.Bridge {
+	m, err := mapping.New("{device}#{time}", "", "", mapping.Times{})
+	testkit.Check(r, err)
+	b, err := bridge.New(r.Context(), bridge.Options{Client: r.client, Table: table, Mapping: m, Log: slog.New(slog.DiscardHandler)})
+	testkit.Check(r, err)
+	_, err = b.PrepareOffsets(r.Context())
+	testkit.Check(r, err)
+	return b
+}
+
+func (r replaceable) run(tenure *bridge.Tenure, start int64, confirm func() error) error {
+	from := scripted{make(chan bridge.Batch, 1), confirm}
+	from.batches <- bridge.Batch{Starts: []bridge.Commit{{Offset: schema.Offset{Position: schema.Position{Next: start}}, Tenure: tenure}}, Ack: func() {}}
+	close(from.batches)
+	return r.prepare().Run(r.Context(), from)
+}
+
+// offsetAfter has a bridge replaced between hearing that it has no successor, and moving the offset from 1 to 2.
+func (r replaceable) offsetAfter(successor func() error) int64 {
+	testkit.Check(r, r.run(nil, 1, func() error { return nil })) // So the client has nothing to ask before its next write.
 	first, replaced := new(bridge.Tenure), false
-	testkit.Check(t, run(first, 2, func() error {
+	testkit.Check(r, r.run(first, 2, func() error {
 		if replaced {
 			first.End()
 			return nil
 		}
 		replaced = true
-		return run(nil, 3, holds)
+		return successor()
 	}))
-	stored, err := r.client.KafkaOffsets(t.Context(), table)
-	testkit.Check(t, err)
-	testkit.Equal(t, "the offset", stored.Feeds[0].Positions[0].Next, 3)
+	stored, err := r.client.KafkaOffsets(r.Context(), table)
+	testkit.Check(r, err)
+	return stored.Feeds[0].Positions[0].Next
+}
+
+func TestAReplacedBridgeMovesNoOffsetOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	r := replaceable{newSmallRig(t)}
+	testkit.Equal(t, "the offset", r.offsetAfter(func() error { return r.run(nil, 3, func() error { return nil }) }), 3)
+}
+
+// B741. A copy would take the later offset, while the successor writes earlier messages over their corrections.
+func TestBugAReplacedBridgeMovesNoOffsetThatItsSuccessorHasRead(t *testing.T) {
+	t.Parallel()
+	r := replaceable{newSmallRig(t)}
+	testkit.Equal(t, "the offset", r.offsetAfter(func() error {
+		_, err := r.prepare().TakeOffsets(t.Context(), []schema.OffsetKey{{}})
+		return err
+	}), 1)
 }

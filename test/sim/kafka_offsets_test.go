@@ -85,7 +85,7 @@ func (m *modelTopic) feed(ctx context.Context, c *tern.Client) error {
 	if _, err := b.PrepareOffsets(ctx); err != nil {
 		return err
 	}
-	stored, err := b.ReadOffsets(ctx)
+	stored, err := b.TakeOffsets(ctx, nil)
 	if err != nil {
 		return err
 	}

@@ -116,7 +116,7 @@ from their start. Bridges with the same flags share the partitions.
 			if name == "" { // A dry run has no group.
 				return kafka.Open(ctx, k)
 			}
-			k.Group, k.Layout, k.ReadOffsets = cmp.Or(*group, name), digest(b.Layout()), b.ReadOffsets
+			k.Group, k.Layout, k.TakeOffsets = cmp.Or(*group, name), digest(b.Layout()), b.TakeOffsets
 			if k.IsDefault = k.Group == name; *group == "" {
 				k.Letters = digest(b.DeadLetters)
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -30,12 +31,59 @@ func (b *Bridge) PrepareOffsets(ctx context.Context) (owner string, _ error) {
 		return "", fmt.Errorf("preparing table %s: %w", table.Name, err)
 	}
 	cluster, err := b.Client.ClusterID(ctx)
-	b.offsetsOwner = wire.OffsetsOwner(cluster, b.tableID)
+	if err != nil {
+		return "", err
+	}
+	offsets, err := b.readOffsets(ctx)
+	b.offsetsOwner, b.loss = wire.OffsetsOwner(cluster, b.tableID), offsets.Loss
 	return b.offsetsOwner, err
 }
 
-// ReadOffsets waits while the cluster is down.
-func (b *Bridge) ReadOffsets(ctx context.Context) (offsets schema.Offsets, err error) {
+// fenceColumn never has a cell. Its deletion is a write to an offset's row that leaves the offset alone.
+var fenceColumn = []byte("fence")
+
+// TakeOffsets returns the table's offsets, once no predecessor can change those of the partitions that the bridge has been given.
+// It waits while the cluster is down.
+func (b *Bridge) TakeOffsets(ctx context.Context, given []schema.OffsetKey) (schema.Offsets, error) {
+	var batch tern.Batch
+	for _, key := range given {
+		batch.Add(wire.OffsetRow(b.offsetsOwner, key), tern.DeleteColumn(wire.OffsetFamily, fenceColumn))
+	}
+	if err := b.writeAll(ctx, b.Table+access.OffsetsSuffix, &batch); err != nil {
+		return schema.Offsets{}, err
+	}
+	offsets, err := b.readOffsets(ctx)
+	if err != nil {
+		return offsets, err
+	}
+	return offsets, b.checkLoss(offsets)
+}
+
+// checkLoss fails if a loss has been accepted since the bridge started, which --trust-offsets cannot have meant.
+func (b *Bridge) checkLoss(offsets schema.Offsets) error {
+	if offsets.Loss == b.loss {
+		return nil
+	}
+	return fmt.Errorf("a loss has been accepted, so table %s may lack messages that the bridge has passed\n"+
+		"To write them again, move the group back with 'kafka-consumer-groups.sh --reset-offsets'. To do without them, start once with --trust-offsets", b.Table)
+}
+
+// followOffsets fails once the offsets no longer stand for the table's rows, and otherwise ends with ctx.
+// A bridge of a dropped table thus leaves its group to that of a restored one, even if no message comes.
+func (b *Bridge) followOffsets(ctx context.Context) error {
+	for b.offsetsOwner != "" && backoff.Sleep(ctx, signEvery) == nil {
+		offsets, readErr := b.Client.KafkaOffsets(ctx, b.Table)
+		if id, err := b.Client.TableID(ctx, b.Table); errors.Is(err, tern.ErrNotFound) || err == nil && ids.Table(id) != b.tableID {
+			return fmt.Errorf("table %s has been dropped. The messages wait with the broker", b.Table)
+		}
+		if err := b.checkLoss(offsets); readErr == nil && err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Bridge) readOffsets(ctx context.Context) (offsets schema.Offsets, err error) {
 	err = backoff.While(ctx, func(err error) bool { return errors.Is(err, tern.ErrUnavailable) }, func() (err error) {
 		offsets, err = b.Client.KafkaOffsets(ctx, b.Table)
 		return err

@@ -103,6 +103,9 @@ func (in *importer) makeTables(ctx context.Context, old, wanted []schema.Table) 
 	for i := range wanted {
 		wanted[i].Backup = nil // That would say that its rows come from a backup in this cluster.
 		wanted[i].Offsets = wanted[i].Offsets.Restored()
+		if len(in.source.GivenUp) > 0 {
+			wanted[i].Offsets = wanted[i].Offsets.AfterLoss()
+		}
 	}
 	return in.Tables.Import(ctx, wanted, func(begun []schema.Table) error {
 		err := in.AsLeader.ChangeSource(ctx, in.source.Volume, func(s *registry.Source) {

@@ -2,11 +2,13 @@ package offsitemgr
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/cluster/offsite"
 	"github.com/terntables/tern/internal/master/lead"
@@ -31,6 +33,10 @@ func (m *Manager) AcceptLoss(ctx context.Context, url string) error {
 			return err
 		} else if len(lost) == 0 {
 			continue
+		}
+		restored := slices.Collect(maps.Values(source.Tables))
+		if err := m.AsLeader.DoubtOffsets(ctx, func(id ids.Table) bool { return slices.Contains(restored, id) }); err != nil {
+			return lead.Halfway(err)
 		}
 		err = m.AsLeader.ChangeSource(ctx, source.Volume, func(s *registry.Source) {
 			s.GivenUp = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.GivenUp, lost))))

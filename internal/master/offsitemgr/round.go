@@ -205,6 +205,7 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 	}
 	for i, table := range point.Tables {
 		if earlier, found := offsets[table.ID]; found {
+			earlier.Loss = table.Offsets.Loss // One may have been accepted meanwhile.
 			point.Tables[i].Offsets = earlier
 		}
 	}

@@ -228,6 +228,9 @@ func (sm *Manager) AcceptLoss(ctx context.Context, request *wire.NodeName) (*rpc
 	if len(dead) == 0 {
 		return nil, sm.giveUpHoles(ctx, request.Name)
 	}
+	if err := sm.doubtOffsets(ctx); err != nil {
+		return nil, err
+	}
 	for _, in := range dead {
 		if err := wal.SealAtALoss(ctx, sm.Registry, sm.Files, in.ID, sm.prepareForLoss); err != nil {
 			return nil, err
@@ -235,4 +238,9 @@ func (sm *Manager) AcceptLoss(ctx context.Context, request *wire.NodeName) (*rpc
 		sm.Log.Warn("gave up the end of a log", "event", "admin", "server", in.Name, "incarnation", in.ID, "why", "tern accept-loss")
 	}
 	return nil, nil
+}
+
+// doubtOffsets takes every table to be affected, since the catalog that says whose rows a log had may be what is lost.
+func (sm *Manager) doubtOffsets(ctx context.Context) error {
+	return sm.AsLeader.DoubtOffsets(ctx, func(ids.Table) bool { return true })
 }

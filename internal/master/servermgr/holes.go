@@ -66,6 +66,9 @@ func (sm *Manager) giveUpHolesIn(ctx context.Context, log ids.Log) (holes int, _
 		if hole == 0 {
 			continue
 		}
+		if err := sm.doubtOffsets(ctx); err != nil {
+			return holes, err
+		}
 		if log.Group == ids.CatalogGroup {
 			return 1, sm.endCatalogLog(ctx, log, segments[i:], hole)
 		}

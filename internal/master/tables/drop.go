@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
@@ -33,6 +34,12 @@ func (t *Manager) DropTable(ctx context.Context, request *wire.TableName) (_ *rp
 			t.tidyDue.Raise()
 		}
 	}()
+	if name, isOffsets := strings.CutSuffix(request.Name, access.OffsetsSuffix); isOffsets { // For forgetOffsets, and in AlterTable's order.
+		if err := t.changing.Take(ctx, name); err != nil {
+			return nil, err
+		}
+		defer t.changing.Release(name)
+	}
 	if err := t.changing.Take(ctx, request.Name); err != nil {
 		return nil, err
 	}
@@ -73,6 +80,8 @@ func (t *Manager) erase(ctx context.Context, record registry.Table) (err error) 
 		if record, err = t.AsLeader.PutTable(ctx, record); err != nil {
 			return err
 		}
+	} else if err := t.forgetOffsets(ctx, record.Name); err != nil {
+		return err
 	}
 	err = backoff.Steps(ctx,
 		func() error { return t.eraseRows(ctx, record.ID) },

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
@@ -64,4 +65,16 @@ func (t *Manager) offsetsOf(ctx context.Context, c *client.Client, table *schema
 		return schema.Offsets{Coverage: schema.OffsetsUnknown}, nil
 	}
 	return offsets, nil
+}
+
+// forgetOffsets is a step in dropping a table. If that has another's offsets, a copy of the other would
+// otherwise seem never to have had a bridge, and would be filled from the topic's start.
+func (t *Manager) forgetOffsets(ctx context.Context, dropped string) error {
+	name, isOffsets := strings.CutSuffix(dropped, access.OffsetsSuffix)
+	if !isOffsets {
+		return nil
+	}
+	return t.AsLeader.ChangeOffsets(ctx, name, func(o schema.Offsets) schema.Offsets {
+		return schema.Offsets{Coverage: schema.OffsetsUnknown, Loss: o.Loss}
+	})
 }

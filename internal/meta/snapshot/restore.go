@@ -303,8 +303,11 @@ func Restore(ctx context.Context, store kv.Store, on registry.Identity, voters [
 	}
 	report := chosen.report()
 	lacksSome := slices.ContainsFunc(votes, func(v timeline.Vote) bool { return !on.Holds(v.Seen) })
-	if on.Cause == timeline.AcceptedLoss && lacksSome && (!found || !latest) && revokeTokens(want) {
-		report += ". All tokens have been revoked, since these records may lack a revocation: make new ones, with --certs"
+	if on.Cause == timeline.AcceptedLoss && lacksSome && (!found || !latest) {
+		doubtOffsets(want)
+		if revokeTokens(want) {
+			report += ". All tokens have been revoked, since these records may lack a revocation: make new ones, with --certs"
+		}
 	}
 	for _, other := range copies { // The bucket has the last mark that was left, even if that was after a recovery which is now undone.
 		if markIn(other.Values).Count > markIn(want).Count {
@@ -380,6 +383,15 @@ func valuesUnder[T any](values map[string]string, prefix string) (found []T) {
 		}
 	}
 	return found
+}
+
+// doubtOffsets is [registry.Term.DoubtOffsets] for all tables.
+func doubtOffsets(values map[string]string) {
+	for _, table := range registry.WithOffsets(valuesUnder[registry.Table](values, keyspace.TablesPrefix)) {
+		table.Offsets = table.Offsets.AfterLoss()
+		key := keyspace.TablesPrefix + table.Name
+		values[key] = string(keyspace.Put(key, table).Value)
+	}
 }
 
 // revokeTokens reports whether there were any.

@@ -128,6 +128,25 @@ func TestBugARecoveryFromAFolderAloneMakesRevokedTokensGood(t *testing.T) {
 	}
 }
 
+// B740: the folder cannot know of later log segments, so a table may lack rows that its offsets have passed.
+func TestBugARecoveryFromAFolderAloneLeavesKafkaOffsetsBelieved(t *testing.T) {
+	for seen, doubted := range map[int64]bool{1: false, 1000: true} {
+		ctx, store := t.Context(), memkv.New()
+		r := registry.New(store)
+		for _, name := range []string{"fed", "fed.kafka-offsets"} {
+			table := registry.Table{Stage: registry.Ready}
+			table.Name = name
+			must(store.Txn(ctx, nil, keyspace.Put(keyspace.TablesPrefix+name, table)))
+		}
+		on := proposeALoss(ctx, r)
+		votes := []timeline.Vote{{Node: "a", Timeline: on.Current, Seen: timeline.Position{Timeline: on.Past[0].ID, Revision: seen}}}
+		check(r.ReplaceHistory(ctx, on, on.History, must(Restore(ctx, store, on, nil, votes))...))
+		if loss := must(r.Table(ctx, "fed")).Offsets.Loss; loss != 0 != doubted {
+			t.Errorf("after a node had seen revision %d, the table's loss is %d", seen, loss)
+		}
+	}
+}
+
 // B107: a and b were off when the token was revoked. c had saved that, and is given up now. d has the revocation's stamp.
 func TestBugARecoveryFromTwoStaleCopiesMakesRevokedTokensGood(t *testing.T) {
 	for _, c := range []struct {

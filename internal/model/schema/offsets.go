@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"slices"
 )
 
 // Offsets say how far a table's Kafka bridges have read. See docs/formats/sessions.md.
-// Invariant: every message before an offset has been written to the table, or set aside.
+// Invariant: every message before an offset has been written to the table, or set aside, if its feed has the table's Loss.
 type Offsets struct {
 	Coverage Coverage
-	Feeds    []FeedOffsets `cbor:",omitempty" json:",omitempty"` // Never modified in place.
+	// Loss is random, and is replaced whenever a person accepts a loss that may have taken rows of the table. It is zero until then.
+	Loss  uint32        `cbor:",omitempty" json:",omitempty"`
+	Feeds []FeedOffsets `cbor:",omitempty" json:",omitempty"` // Never modified in place.
 }
 
 // Coverage says what it means that a table has no offset for a partition.
@@ -23,7 +26,7 @@ const (
 	OffsetsInKafka Coverage = iota
 	// OffsetsComplete means that no bridge has written the partition's messages to the table.
 	OffsetsComplete
-	// OffsetsUnknown is for a table that was restored from a copy without offsets. Those in Kafka may be later than its rows.
+	// OffsetsUnknown is for a table that was restored from a copy without offsets, or whose offsets were dropped. Those in Kafka may be later than its rows.
 	OffsetsUnknown
 )
 
@@ -36,6 +39,8 @@ type Feed struct {
 	Layout, Letters string `json:",omitempty"`
 	// Restored says that the offsets came with a backup or an off-site point.
 	Restored bool `json:",omitempty"`
+	// Loss is what the table's was when the bridge took the partition.
+	Loss uint32 `json:",omitempty"`
 }
 
 // Position is a place in one partition.
@@ -110,5 +115,11 @@ func (o Offsets) Restored() Offsets {
 	for i := range o.Feeds {
 		o.Feeds[i].Restored = true
 	}
+	return o
+}
+
+// AfterLoss returns the offsets of a table that may have lost rows. A count would not do, since the records that hold it may go back.
+func (o Offsets) AfterLoss() Offsets {
+	o.Loss = rand.Uint32() | 1
 	return o
 }

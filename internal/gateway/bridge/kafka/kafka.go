@@ -53,11 +53,11 @@ type Options struct {
 	Layout, Letters string
 	// MaxBatchMiB bounds a producer's batch once it is decompressed. Zero means DefaultBatchMiB.
 	MaxBatchMiB int
-	// TrustOffsets has Kafka's offsets believed where the table has none, though nothing shows that it has the messages before them.
+	// TrustOffsets has Kafka's offsets believed where the table has none, and its own after a loss, though it may lack the messages before them.
 	TrustOffsets bool
-	// Owner is what [bridge.Bridge.PrepareOffsets] returns, and ReadOffsets is [bridge.Bridge.ReadOffsets].
+	// Owner is what [bridge.Bridge.PrepareOffsets] returns, and TakeOffsets is [bridge.Bridge.TakeOffsets].
 	Owner       string
-	ReadOffsets func(context.Context) (schema.Offsets, error)
+	TakeOffsets func(context.Context, []schema.OffsetKey) (schema.Offsets, error)
 
 	TLS                           *tls.Config
 	Username, Password, Mechanism string

@@ -104,7 +104,7 @@ func (m *member) OnNewClient(client *kgo.Client) { m.client = client }
 // refusal returns why the member has retired, if a new one would fare no better.
 func (m *member) refusal() error {
 	why := context.Cause(m.fit)
-	if _, isTables := errors.AsType[tableError](why); isTables || errors.Is(why, errRival) || errors.Is(why, errUnproven) {
+	if _, isTables := errors.AsType[tableError](why); isTables || errors.Is(why, errRival) || errors.Is(why, errShared) || errors.Is(why, errUnproven) {
 		return why
 	}
 	return nil

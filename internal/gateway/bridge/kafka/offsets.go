@@ -109,7 +109,7 @@ func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.Offs
 	if err := m.checkTopics(ctx, topics); err != nil && !errors.Is(err, kerr.UnknownTopicOrPartition) {
 		return err
 	}
-	stored, err := m.ReadOffsets(ctx)
+	stored, err := m.TakeOffsets(ctx, m.keysOf(fetched))
 	if err != nil && ctx.Err() == nil {
 		m.retire(tableError{err})
 	}
@@ -129,6 +129,7 @@ func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.Offs
 		}
 		for _, p := range topic.Partitions {
 			t := &tenure{memberID: memberID, feed: m.feedOf(topic.Topic), metadata: m.metadata(topic.Topic, noOwner)}
+			t.feed.Loss = stored.Loss
 			t.committed = groupOffset{schema.Position{Partition: p.Partition, Next: p.Offset, Epoch: p.LeaderEpoch}, *cmp.Or(p.Metadata, new(""))}
 			var isKafkas bool
 			if t.next, isKafkas, err = starter.startOf(t.feed, t.committed); err != nil {
@@ -149,6 +150,17 @@ func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.Offs
 	}
 	m.interruptPoll()
 	return nil
+}
+
+func (m *member) keysOf(fetched *kmsg.OffsetFetchResponse) (keys []schema.OffsetKey) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, topic := range fetched.Topics {
+		for _, p := range topic.Partitions {
+			keys = append(keys, schema.Offset{Feed: m.feedOf(topic.Topic), Position: partitionStart(p.Partition)}.Key())
+		}
+	}
+	return keys
 }
 
 // tableError is a failure to read the table's offsets that no wait has mended.

@@ -1,10 +1,12 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -17,30 +19,58 @@ import (
 var errRival = errors.New("a bridge with another --key, --time or --family reads the topic in the table's default group, so each would get a part " +
 	"of the messages. Give this one a --group of its own or, if it replaces the other, name the default one with --group")
 
-// clientIDPrefix and the layout are the client ID of a default group's member.
-const clientIDPrefix = "tern-"
+// errShared is for a group that was chosen. Each table would get only some partitions, while Kafka showed no lag.
+var errShared = errors.New("a bridge of another table or cluster reads the topic in this group, so each would get a part of the messages. " +
+	"Stop the other, or give this one a --group of its own")
+
+const (
+	// A client ID is defaultPrefix and the layout if no group was chosen, and otherwise chosenPrefix and the table's Owner.
+	defaultPrefix, chosenPrefix = "tern-", "tern@"
+	// leaveGrace is how long the bridge of a table that has been dropped may take to notice, and to leave the group.
+	leaveGrace = 6 * time.Second
+)
 
 func (s *Source) clientID() string {
-	if s.Letters == "" {
+	switch {
+	case s.Group == "":
 		return "tern"
+	case s.Letters == "":
+		return chosenPrefix + s.Owner
 	}
-	return clientIDPrefix + s.Layout
+	return defaultPrefix + s.Layout
 }
 
-// lookForRivals retires a new member if a rival is running. Those that were there first go on.
+// conflictWith returns why the bridge cannot share a topic with the member of its group that has a client ID, or nil.
+func (s *Source) conflictWith(other string) error {
+	isDefault := strings.HasPrefix(other, defaultPrefix)
+	switch {
+	case isDefault && !s.IsDefault, strings.HasPrefix(other, chosenPrefix) && other != chosenPrefix+s.Owner:
+		return errShared
+	case isDefault && s.Letters != "" && other != s.clientID():
+		return errRival
+	}
+	return nil
+}
+
+// lookForRivals retires a new member if a rival, or a bridge of another table, is running. Those that were there first go on.
 func (m *member) lookForRivals(ctx context.Context, client *kgo.Client, _ map[string][]int32) {
-	if m.Letters == "" || m.hasLooked.Load() {
+	for began := time.Now(); !m.hasLooked.Load(); {
+		groups, _ := kadm.NewClient(client).DescribeGroups(ctx, m.Group) // It asks again at the next assignment.
+		var conflict error
+		for _, other := range groups[m.Group].Members {
+			joined, known := other.Join.AsConsumer()
+			if known && slices.ContainsFunc(joined.Topics, func(topic string) bool { return slices.Contains(m.Topics, topic) }) {
+				conflict = cmp.Or(conflict, m.conflictWith(other.ClientID))
+			}
+		}
+		if errors.Is(conflict, errShared) && time.Since(began) < leaveGrace && backoff.Sleep(ctx, reportEvery) == nil {
+			continue
+		} else if conflict != nil {
+			m.retire(conflict)
+		}
+		m.hasLooked.Store(groups[m.Group].State == "Stable")
 		return
 	}
-	groups, _ := kadm.NewClient(client).DescribeGroups(ctx, m.Group) // It asks again at the next assignment.
-	for _, other := range groups[m.Group].Members {
-		joined, known := other.Join.AsConsumer()
-		if known && strings.HasPrefix(other.ClientID, clientIDPrefix) && other.ClientID != m.clientID() &&
-			slices.ContainsFunc(joined.Topics, func(topic string) bool { return slices.Contains(m.Topics, topic) }) {
-			m.retire(errRival)
-		}
-	}
-	m.hasLooked.Store(groups[m.Group].State == "Stable")
 }
 
 // awaitLook waits for lookForRivals while ctx lasts, so that of two bridges that are started in turn the second gives way.

@@ -47,6 +47,8 @@ func (s starter) startOf(feed schema.Feed, inKafka groupOffset) (_ schema.Positi
 	stored, found := s.find(feed, inKafka.Partition)
 	if found && stored.Group == feed.Group && areRivals(feed, stored.Layout, stored.Letters) {
 		return schema.Position{}, false, errRival
+	} else if found && stored.Next > 0 && stored.Loss != s.stored.Loss && !s.trust {
+		return schema.Position{}, false, unproven(feed, inKafka.Partition, afterLoss)
 	} else if found && !stored.Restored {
 		return stored.Position, false, nil
 	}
@@ -59,24 +61,32 @@ func (s starter) startOf(feed schema.Feed, inKafka groupOffset) (_ schema.Positi
 		doubt = "the table has had an offset there, and has lost it"
 	case found:
 		return stored.Position, false, nil
-	case s.stored.Coverage == schema.OffsetsUnknown && (s.trust && usable || !s.hasRead(feed)):
-		doubt = "the table was restored from a copy that has no offsets, and those in Kafka may be later than its rows"
+	case s.stored.Coverage == schema.OffsetsUnknown && (s.trust && usable || !s.isNew(feed, usable, owner)):
+		doubt = "the table is from a copy that has no offsets, or its offsets were dropped, and those in Kafka may be later than its rows"
 	case s.stored.Coverage != schema.OffsetsInKafka || !usable || owner != "":
 		return partitionStart(inKafka.Partition), false, nil
 	case areRivals(feed, fieldOf(inKafka.metadata, layoutField), fieldOf(inKafka.metadata, lettersField)):
 		return schema.Position{}, false, errRival
 	case topicID == "":
 		doubt = "the group's offset names no topic ID, so it may be that of an earlier topic of the name"
+	case s.stored.Loss != 0:
+		doubt = afterLoss
 	}
 	switch {
 	case doubt != "" && !s.trust:
-		return schema.Position{}, false, fmt.Errorf("%w in %s, partition %d: %s\nSet the group's offsets with 'kafka-consumer-groups.sh --reset-offsets'. "+
-			"Or start once with --trust-offsets, to go on from those that it has, or from the topic's start if it has none",
-			errUnproven, feed.Topic, inKafka.Partition, doubt)
+		return schema.Position{}, false, unproven(feed, inKafka.Partition, doubt)
 	case usable:
 		return inKafka.Position, true, nil
 	}
 	return partitionStart(inKafka.Partition), false, nil
+}
+
+const afterLoss = "a loss has been accepted, so the table may lack messages before the group's offset"
+
+func unproven(feed schema.Feed, partition int32, doubt string) error {
+	return fmt.Errorf("%w in %s, partition %d: %s\nSet the group's offsets with 'kafka-consumer-groups.sh --reset-offsets'. "+
+		"Or start once with --trust-offsets, to go on from those that it has, or from the topic's start if it has none",
+		errUnproven, feed.Topic, partition, doubt)
 }
 
 func partitionStart(number int32) schema.Position {
@@ -98,10 +108,11 @@ func (s starter) find(feed schema.Feed, partition int32) (best schema.Offset, fo
 	return best, found
 }
 
-// hasRead reports whether the table has any offset of the feed's group in a topic of its name. Other partitions are then new ones.
-func (s starter) hasRead(feed schema.Feed) bool {
+// isNew reports whether a partition without an offset has been added since the table's bridges read its topic. If the group has read it too,
+// it is new only if a bridge of this version did so after the table's copy was made. Otherwise a bridge has taken over only some partitions.
+func (s starter) isNew(feed schema.Feed, groupHasRead bool, owner string) bool {
 	for _, other := range s.stored.Feeds {
-		if other.Group == feed.Group && other.Topic == feed.Topic {
+		if other.Group == feed.Group && other.Topic == feed.Topic && (!groupHasRead || other.Restored && owner != "") {
 			return true
 		}
 	}

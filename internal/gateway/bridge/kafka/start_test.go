@@ -107,6 +107,11 @@ func TestWhereABridgeBeginsInSpecialCases(t *testing.T) {
 		return schema.Offsets{Coverage: schema.OffsetsComplete}.With(o)
 	}
 	own, other := with(func(*schema.Feed) {}), with(func(f *schema.Feed) { f.Group = "other" })
+	afterLoss := func(o schema.Offsets) schema.Offsets {
+		o.Loss = 3
+		return o
+	}
+	partly := schema.Offsets{}.Restored().With(schema.Offset{Feed: feed, Position: schema.Position{Partition: 1, Next: 7}})
 	const refuses, mine, theirs = -2, "topic-id=id&table=mine", "topic-id=id&table=theirs"
 	for name, c := range map[string]struct {
 		stored        schema.Offsets
@@ -118,6 +123,14 @@ func TestWhereABridgeBeginsInSpecialCases(t *testing.T) {
 		"and the table began with some":              {own.Restored(), mine, refuses, 9},
 		"the offset has no topic ID":                 {schema.Offsets{}, "tern-8d1f6c0e", refuses, 9},
 		"the copy had no offsets":                    {schema.Offsets{}.Restored(), theirs, refuses, 9},
+		"a loss has been accepted":                   {afterLoss(own), mine, refuses, 7},
+		"and the table restored since":               {afterLoss(other).Restored(), theirs, refuses, 7},
+		"and the group moved since":                  {afterLoss(own), "", 9, 9},
+		"and a bridge has gone on since":             {afterLoss(with(func(f *schema.Feed) { f.Loss = 3 })), mine, 7, 7},
+		"and no offset taken over":                   {afterLoss(schema.Offsets{}), "topic-id=id", refuses, 9},
+		"just another partition has been trusted":    {partly, theirs, refuses, 9},
+		"the copy was made amid the upgrade":         {partly.Restored(), "topic-id=id", refuses, 9},
+		"the partition is later than the copy":       {partly.Restored(), theirs, -1, 9},
 		"the group is new":                           {other, theirs, -1, -1},
 		"the group is new, and the table restored":   {other.Restored(), theirs, 7, 7},
 		"so it is, but the mapping is another":       {with(func(f *schema.Feed) { f.Group, f.Layout = "other", "m" }).Restored(), theirs, -1, -1},
