@@ -37,6 +37,8 @@ counts rows in its window need only pass lower `Batch.Ends`.
 
 ### What is left
 
+[The check](1210-the-check-of-kafkas-offsets.md) has since ended the last two of these.
+
 - A killed bridge's last round is written again. The fence cannot end that: `late.History` lasts 15 s, and its refusal does not say whether the first write landed. To write only the absent cells would bring back deleted ones,
   and to set the round aside as letters would hold back sound readings after every crash. This is B403's argument.
 - A message that is written while a copy is being taken comes again after a restore, even if its row was deleted before the copy ended.
