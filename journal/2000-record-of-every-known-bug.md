@@ -479,6 +479,25 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B732](bugs/2732-b732-a-trace-outlived-its-token.md) | A trace went on after its token was revoked. | fixed |
 | [B733](bugs/2733-b733-text-passed-for-a-decimal-point.md) | Text passed for a decimal point, and some commas were overlooked. | fixed |
 | [B734](bugs/2734-b734-influxdbs-defaults-were-dropped.md) | A value that only InfluxDB's `#default` had was dropped in silence. | fixed |
+| [B722](bugs/2722-b722-a-lost-connection-leaves-letters.md) | Each lost connection to an MQTT broker left needless dead letters. | fixed |
+| [B723](bugs/2723-b723-a-standby-names-the-wrong-session-to-retire.md) | After an upgrade, a standby's refusal gave the command that retires the session to be kept. | fixed |
+| [B740](bugs/2740-b740-a-kafka-bridge-skipped-what-an-accepted-loss-took.md) | A Kafka bridge skipped what an accepted loss took. | fixed |
+| [B741](bugs/2741-b741-a-replaced-bridge-moved-an-offset-that-its-successor-had-read.md) | A replaced bridge moved an offset that its successor had read. | fixed |
+| [B742](bugs/2742-b742-bridges-of-two-tables-shared-the-partitions-of-one-group.md) | Bridges of two tables shared the partitions of one group. | fixed |
+| [B743](bugs/2743-b743-a-table-without-some-offsets-was-filled-from-the-start.md) | A table without some of its offsets was filled from the start. | fixed |
+| [B750](bugs/2750-b750-a-burst-stops-a-hot-row.md) | After a burst, a hot row never came back. | fixed |
+| [B751](bugs/2751-b751-the-first-reads-after-a-stall-wait-for-its-backlog.md) | The first reads after a stall waited for its whole backlog. | fixed |
+| [B760](bugs/2760-b760-a-future-cell-slowed-an-upgraded-tablet.md) | One cell from the future slowed every Bigtable write to an upgraded tablet. | fixed |
+| [B761](bugs/2761-b761-an-ambiguous-correction-failed-its-neighbours.md) | An ambiguous correction failed the other entries for its row. | fixed |
+| [B762](bugs/2762-b762-merged-writes-with-the-servers-time-ended-early.md) | Small writes with the server's time still ended after 30 s. | fixed |
+| [B770](bugs/2770-b770-a-recovery-waited-for-a-wrong-folder.md) | A recovery waited for a witness's wrong folder. | fixed |
+| [B771](bugs/2771-b771-an-old-copy-of-a-witness-was-believed.md) | An old copy of a witness's folder was believed. | fixed |
+| [B772](bugs/2772-b772-a-former-member-on-an-empty-folder.md) | A former member on an empty folder counted as listed. | fixed |
+| [B773](bugs/2773-b773-damaged-notes-excused-a-node-from-a-roll.md) | Damaged notes excused a node from remembering a roll. | fixed |
+| [B774](bugs/2774-b774-a-witness-forgot-its-named-disk.md) | A witness forgot the disk that a segment named. | fixed |
+| [B780](bugs/2780-b780-a-removed-flags-variable-was-passed-over.md) | The variable of `--replaceable-disks` was passed over. | fixed |
+| [B781](bugs/2781-b781-an-old-server-was-called-cut-off.md) | The status took a server of an earlier version for one that is cut off. | fixed |
+| [B782](bugs/2782-b782-no-table-reached-its-size-limit.md) | No table reached its size limit. | fixed |
 
 ## From the project's own record
 

@@ -428,6 +428,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [1182](1182-record-of-the-main-job-after-the-fixes.md) The main job after the last losses were fixed
 - [1215](1215-the-check-of-the-commit-step.md) The check of the commit step, the client's options, and the design of the write path
 - [1225](1225-the-check-of-witnesses-and-former-members.md) The check of witnesses and former members
+- [1210](1210-the-check-of-kafkas-offsets.md) The check of Kafka's offsets
 
 ## Bugs
 

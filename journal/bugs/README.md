@@ -664,3 +664,7 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2772](2772-b772-a-former-member-on-an-empty-folder.md) B772: a former member on an empty folder counted as listed
 - [2773](2773-b773-damaged-notes-excused-a-node-from-a-roll.md) B773: damaged notes excused a node from remembering a roll
 - [2774](2774-b774-a-witness-forgot-its-named-disk.md) B774: a witness forgot the disk that a segment named
+- [2740](2740-b740-a-kafka-bridge-skipped-what-an-accepted-loss-took.md) B740: a Kafka bridge skipped what an accepted loss took
+- [2741](2741-b741-a-replaced-bridge-moved-an-offset-that-its-successor-had-read.md) B741: a replaced bridge moved an offset that its successor had read
+- [2742](2742-b742-bridges-of-two-tables-shared-the-partitions-of-one-group.md) B742: bridges of two tables shared the partitions of one group
+- [2743](2743-b743-a-table-without-some-offsets-was-filled-from-the-start.md) B743: a table without some of its offsets was filled from the start
