@@ -48,6 +48,12 @@ func makeGarbage(c *cluster, bucket *s3test.Server) []string {
 // mustCollect waits until the masters have deleted garbage from the bucket, with no word from a person.
 func mustCollect(c *cluster, bucket *s3test.Server) {
 	c.t.Helper()
+	mustCollectAndAllow(c, bucket, "")
+}
+
+// mustCollectAndAllow is mustCollect, but the status may have one sentence that names confirm-recovery.
+func mustCollectAndAllow(c *cluster, bucket *s3test.Server, sentence string) {
+	c.t.Helper()
 	c.mustServe()
 	marks := func() string {
 		for path := range bucket.Files("mark") {
@@ -63,7 +69,7 @@ func mustCollect(c *cluster, bucket *s3test.Server) {
 		}
 		return nil
 	}))
-	if status, _ := c.run(commandLimit, nil, "status"); strings.Contains(string(status), "confirm-recovery") {
+	if status, _ := c.run(commandLimit, nil, "status"); strings.Contains(strings.Replace(string(status), sentence, "", 1), "confirm-recovery") {
 		c.t.Errorf("the status asks for a person:\n%s", status)
 	}
 }

@@ -199,7 +199,11 @@ func upgradeWithABucket(t *testing.T, commit string) {
 		}
 		c.must("claiming the bucket", c.tern("confirm-recovery", "--claim-bucket"))
 	}
-	mustCollect(c, bucket)
+	offer := ""
+	if commit == "82e4e8d6" { // Its upgrade counts as a reboot of all masters, so its files are held once a compaction has replaced them.
+		offer = "If no clone of these machines will ever need it, tern confirm-recovery --claim-bucket deletes it now."
+	}
+	mustCollectAndAllow(c, bucket, offer)
 	c.mustSurvive()
 	mustBeTheSame()
 }
