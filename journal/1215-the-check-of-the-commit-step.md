@@ -18,7 +18,11 @@ The mixed load sent puts, batches, increments, conditional writes and drops, wit
 | wide batches, increments and drops, 12 servers, 300 to 4,000 | all storage nodes paused for 3 s, then a server | in 5 s, and in 1 s |
 | fleet, 150,000 readings | 3 s syncs for 12 s | in 4 s |
 | fleet, batches of two from 50 clients, 5,000 to 200,000 | the server paused for 3 s | in 5 s |
-| fleet, Bigtable API, 50,000 to 2,000,000 | two storage nodes paused for 3 s | writes in 12 s; scans: see below |
+| fleet, Bigtable API, 50,000 to 2,000,000 | two storage nodes paused for 3 s | in 5 s. On more crowded cores, with 100 scans a second, writes in 12 s, and scans were still 5 s late after 35 s |
+| fleet, Google's client, 20,000 to 500,000 | 3 s syncs for 4 s | in 3 s |
+| puts of one hot row, 200 to 20,000 | none | in 11 s |
+| the load of B620 | none | in 8 s, and **once not in 70 s** |
+| the same | the server's cores shared with busy loops for 27 s | **not in 47 s**: [B752](bugs/2752-b752-a-backlog-of-scans-sustains-itself.md) |
 | updates of two hot rows, 700 to 5,000 | none | **never**: [B750](bugs/2750-b750-a-burst-stops-a-hot-row.md) |
 | batches, and reads only from 7 s into the stall | 3 s syncs | **another table's reads took 3 s**: [B751](bugs/2751-b751-the-first-reads-after-a-stall-wait-for-its-backlog.md) |
 
@@ -34,11 +38,12 @@ These were left:
 
 - Given-up drops of one range in two commits at once would share one entry, which ends with either. That needs a tablet to leave and come back while its first commit hangs, and the older drop to be given up last. It was not reproduced.
 - A read of very many keys searches the index for each under one hold of its lock, which commits need.
-- `series` and stock Bigtable clients were not run. The first waits in the same call as `count` and `latest`.
+- While thousands of reads of given-up rows were being sent again, reads of another table took up to 3 s. The cause was not measured.
+- `series` was not run. It waits in the same call as `count` and `latest`.
 
 ## Choice
 
-Both bugs are fixed. The design in 1181 had eight holes, which its "Wrong guesses" lists.
+B750 and B751 are fixed. B752 is open, so a server does not yet come back from every overload. The design in 1181 had eight holes, which its "Wrong guesses" lists.
 
 Three tests of the commit package were adapted to the new timer, and assert what they did. Two now let their terms end before its first tick, so that they still test the read's and the commit's own work. `TestACalmWriteAndReadAllocateNothing` runs on a fake clock.
 
