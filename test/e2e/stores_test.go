@@ -42,7 +42,12 @@ func TestStoreThatStaysAwayIsReplaced(t *testing.T) {
 		r.kill(name)
 		r.awaitSound()
 	}
-	equal(t, "stores in the status", len(r.status().Stores) < 5, true)
+	r.await("both have left the status", func() error { // That takes a collection, which shows that no file is only on them.
+		if stores := r.status().Stores; len(stores) != 3 {
+			return fmt.Errorf("it has %d storage nodes", len(stores))
+		}
+		return nil
+	})
 	r.kill("store-3", "server-1", "server-2", "server-3")
 	r.restart("server-1")
 	r.verify()
