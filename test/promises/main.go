@@ -30,6 +30,7 @@ var (
 	parts       = flag.String("parts", "12", "the digits of the parts whose faults are dealt: some of 1 and 2, or some of 3 to 6")
 	secure      = flag.Bool("tls", false, "use TLS and a token, in parts 4 to 6")
 	offsite     = flag.Bool("offsite", false, "keep an off-site copy, and restore it")
+	bucket      = flag.Bool("bucket", false, "keep the sorted files in a bucket")
 	bridges     = flag.Bool("bridges", false, "publish readings to MQTT bridges")
 	quotas      = flag.Bool("quotas", false, "keep filling a table to its size limit")
 	oldProgram  = flag.String("old", "", "the program of an earlier version, for part 4")
@@ -65,7 +66,9 @@ func main() {
 		return slices.DeleteFunc(some, func(f *fault) bool { return !pattern.MatchString(f.name) })
 	}
 
-	layOut()
+	if layOut(); *offsite || *bucket {
+		startBuckets()
+	}
 	found()
 	connect()
 	createTables()
@@ -110,6 +113,7 @@ func main() {
 	load.Wait()
 	auditAll()
 	awaitSound()
+	auditBucket()
 	conclude()
 }
 

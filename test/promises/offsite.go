@@ -21,15 +21,26 @@ import (
 // This file keeps an off-site copy through the faults. A restored point is judged as one more read of every row.
 const bucketAddr = clientsIP + ":9000"
 
+// startBuckets serves one bucket for the off-site copy, and one for sorted files.
+func startBuckets() {
+	sh(`cd %s/disks; mkdir -p s3/far s3/near sidecar
+		../versitygw --port %s --access "$AWS_ACCESS_KEY_ID" --secret "$AWS_SECRET_ACCESS_KEY" \
+			--quiet --keep-alive posix --sidecar "$PWD/sidecar" "$PWD/s3" >%s/bucket.log 2>&1 &`,
+		*work, bucketAddr, *outDir)
+}
+
+// auditBucket gives up on a run that was to keep sorted files in the bucket, and did not.
+func auditBucket() {
+	if files, _ := filepath.Glob(filepath.Join(*work, "disks/s3/near/check/*/*")); *bucket && len(files) < 10 {
+		giveUp("the bucket has only %q", files)
+	}
+}
+
 // startOffsite begins the copy. The function that it returns loses the site, and judges a new cluster made from the copy.
 func startOffsite() (finish func()) {
 	if !*offsite {
 		return func() {}
 	}
-	sh(`cd %s/disks; mkdir -p s3/far sidecar
-		../versitygw --port %s --access "$AWS_ACCESS_KEY_ID" --secret "$AWS_SECRET_ACCESS_KEY" \
-			--quiet --keep-alive posix --sidecar "$PWD/sidecar" "$PWD/s3" >%s/bucket.log 2>&1 &`,
-		*work, bucketAddr, *outDir)
 	must(46, "table", "create", stepsTable, "f:versions=1")
 	insist("starting the off-site copy", func() error { // The short history has the copy collected all the time.
 		return command("offsite", "start", "http://"+bucketAddr+"/far/check", "--every", "3s", "--history", "2m")
