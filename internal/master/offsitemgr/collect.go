@@ -41,12 +41,13 @@ const (
 func collectEvery(s wire.OffsiteSettings) time.Duration { return min(max(s.History/2, minEvery), day) }
 
 func (m *Manager) collectInBackground() {
-	var last time.Time
 	for backoff.Sleep(m.Ctx, minEvery) == nil {
+		var last time.Time
+		m.locked(func() { last = m.collected })
 		record := m.lastRecord()
 		if record.Running() && record.Last.Number != 0 && time.Since(last) >= min(collectEvery(record.Settings)/4, maxCollectPause) {
 			m.Note("collecting in the off-site copy", m.collect(m.Ctx, record))
-			last = time.Now()
+			m.locked(func() { m.collected = time.Now() })
 		}
 	}
 }

@@ -70,6 +70,7 @@ type Manager struct {
 	outcome        outcome    // Of the latest round, or of this one so far.
 	lastAudit      uint64     // The latest control.ShipRequest.Audit that has been asked for.
 	syncs          int        // The calls of TakePoint that wait.
+	collected      time.Time  // When the last pass of this term ended, or the cluster's first copy began.
 	pins           []string   // Other clusters'.
 	restoreFailure error
 	restoring      bool
@@ -209,6 +210,9 @@ func (m *Manager) StartCopy(ctx context.Context, request *wire.StartOffsiteReque
 	newest := cmp.Or(recent...)
 	if err := m.claimBeforeLeaving(ctx, folder.URL); err != nil {
 		return nil, err
+	}
+	if before.URL == "" && len(recent) == 0 { // It has no garbage yet, and a pass would take a point that nobody has asked for.
+		m.locked(func() { m.collected = time.Now() })
 	}
 	m.startLoops()
 	defer m.roundDue.Raise()
