@@ -429,6 +429,7 @@ Older entries use [earlier names](../docs/design/glossary.md#earlier-names).
 - [1215](1215-the-check-of-the-commit-step.md) The check of the commit step, the client's options, and the design of the write path
 - [1225](1225-the-check-of-witnesses-and-former-members.md) The check of witnesses and former members
 - [1210](1210-the-check-of-kafkas-offsets.md) The check of Kafka's offsets
+- [1230](1230-the-check-of-cluster-version-7.md) The check of cluster version 7
 
 ## Bugs
 
