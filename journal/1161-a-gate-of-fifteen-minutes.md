@@ -40,6 +40,8 @@ The two parts of `compat` that have tight limits passed once on four cores, whil
 
 `TestAJobThatNeedsQuietRunsLastAndAlone` is deleted with the class of jobs that it tested. `TestAJobThatAsksForItsOwnCoresHasThem` covers what `compat` has now.
 
+A whole run on a quiet machine then took 16:44 and 26,145 CPU seconds, with the costs of new tests still guessed. Both goals are missed.
+
 ## Wrong guesses
 
 - That cutting the simulation would shorten the run by as much. It ran on idle time, so below about 25,000 CPU seconds only the real-clock tests' reservations count.

@@ -23,3 +23,16 @@ tern bench fleet --seed 71 --idle 0 --seconds 15 --messy --api bigtable --device
 - Tidy rows took 8% less CPU, and cold ones 4% more, by the medians. Both lie outside the old range. Neither was traced to one change.
 - At 2 million a second, batches missed their limit in five runs of six. That is near what the one disk takes ([307](307-when-the-disk-stands-still.md)).
 - A file for each table does not show here, with one table. A server with 600 tables recovered in 3.1 s where 5206ee07 took 1.6, in single runs on a busy machine.
+
+## Again at f063d68c, on a busy host
+
+The first and the last command, with seed 72. Every answer was right. The host kept the machine's cores waiting for 137 to 908 s in five of the six rounds, so these say little about speed.
+
+| workload | commit | million readings a second | scan p99, ms | batch p99, ms | CPU seconds per million |
+| --- | --- | --- | --- | --- | --- |
+| tidy | 5206ee07 | 1.16, 2.00, 1.81 | 5,763, 12, 38 | 9,716, 164, 2,152 | 5.9, 3.7, 4.1 |
+| | f063d68c | 2.00, 2.00, 1.59 | 42, 5.1, 230 | 409, 318, 4,764 | 3.9, 3.4, 4.3 |
+| messy | 5206ee07 | 0.15 | 115, 13, 29 | 123, 26, 41 | 30, 22, 34 |
+| | f063d68c | 0.15 | 17, 12, 13 | 32, 28, 26 | 30, 22, 24 |
+
+The second round of f063d68c was the one that did not wait.

@@ -499,6 +499,7 @@ Some bugs from B336 on came with a fix, and were in no release. A few numbers na
 | [B781](bugs/2781-b781-an-old-server-was-called-cut-off.md) | The status took a server of an earlier version for one that is cut off. | fixed |
 | [B782](bugs/2782-b782-no-table-reached-its-size-limit.md) | No table reached its size limit. | fixed |
 | [B752](bugs/2752-b752-a-backlog-of-scans-sustains-itself.md) | A backlog of scans sustains itself. | open |
+| [B710](bugs/2710-b710-chaos-rolled-back-every-storage-node.md) | The chaos test rolled back every storage node, and confirmed none. | fixed |
 
 ## From the project's own record
 

@@ -669,3 +669,4 @@ Each entry says how the bug showed, its cause, the fix, the test and the cost. T
 - [2742](2742-b742-bridges-of-two-tables-shared-the-partitions-of-one-group.md) B742: bridges of two tables shared the partitions of one group
 - [2743](2743-b743-a-table-without-some-offsets-was-filled-from-the-start.md) B743: a table without some of its offsets was filled from the start
 - [2752](2752-b752-a-backlog-of-scans-sustains-itself.md) B752: a backlog of scans sustains itself
+- [2710](2710-b710-chaos-rolled-back-every-storage-node.md) B710: the chaos test rolled back every storage node, and confirmed none

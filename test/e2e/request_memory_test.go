@@ -27,6 +27,7 @@ import (
 	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/codec"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
@@ -286,7 +287,11 @@ func TestBugManyTablesWithLargeFamiliesSwellNodes(t *testing.T) {
 	for _, request.Name = range names {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*timeout) // A busy machine can need that for one.
 		defer cancel()
-		_, err := wire.CreateTable.Call(ctx, pool, master.Addr, &request)
+		// The master refuses while the only server is late with a report, and a client would try again.
+		err := backoff.While(ctx, func(err error) bool { return errs.Is(err, errs.NotServing) }, func() error {
+			_, err := wire.CreateTable.Call(ctx, pool, master.Addr, &request)
+			return err
+		})
 		if err == nil {
 			_, err = r.client.Table(request.Name).Get(ctx, []byte{0xff})
 		}

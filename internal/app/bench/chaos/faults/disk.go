@@ -59,11 +59,18 @@ func (s *Schedule) damage(ctx context.Context, r *rand.Rand, kind Kind) (err err
 	}
 	if s.Nodes.AwaitHealth(ctx) == nil && AwaitRepair(ctx, s.Admin) == nil {
 		s.Tell("check passes after the damage to " + node.Name)
-		if kind == Wipe && node.Role == local.Store {
+		if node.Role == local.Store && (kind == Wipe || kind == Rollback && s.secondUnconfirmed(node)) {
 			s.confirmFolder(ctx, node)
 		}
 	}
 	return nil
+}
+
+// secondUnconfirmed reports whether another storage node than this one has been rolled back and left unconfirmed.
+// With three such folders a volume rightly waits for a person, so only the first is left so.
+func (s *Schedule) secondUnconfirmed(node local.Node) bool {
+	s.unconfirmed.CompareAndSwap(nil, &node.Name)
+	return *s.unconfirmed.Load() != node.Name
 }
 
 // confirmFolder does a person's part. A wipe may have come just after an orderly stop, and the next such node would

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -64,6 +65,8 @@ type Schedule struct {
 	masters sync.RWMutex
 
 	replaced sync.Map // Its keys are the names of the storage nodes whose folders have been destroyed.
+	// unconfirmed names the first storage node that was rolled back.
+	unconfirmed atomic.Pointer[string]
 
 	mu   sync.Mutex
 	done map[string]int
