@@ -15,7 +15,9 @@ The schedule leaves the first such folder unconfirmed, and confirms the others o
 
 ## Test
 
-`e2e.TestChaos`.
+`e2e.TestChaos`. A second reader agreed that the old test was wrong.
+
+In the same run, `TestBugManyTablesWithLargeFamiliesSwellNodes` met a retryable refusal while its only server was late with a report. It now repeats the call, within the same deadline and limit on memory.
 
 ## Cost
 

@@ -69,6 +69,9 @@ func (s *Schedule) damage(ctx context.Context, r *rand.Rand, kind Kind) (err err
 // secondUnconfirmed reports whether another storage node than this one has been rolled back and left unconfirmed.
 // With three such folders a volume rightly waits for a person, so only the first is left so.
 func (s *Schedule) secondUnconfirmed(node local.Node) bool {
+	if _, rolledBack := s.replaced.Load(node.Name); !rolledBack { // Its copy was no snapshot.
+		return false
+	}
 	s.unconfirmed.CompareAndSwap(nil, &node.Name)
 	return *s.unconfirmed.Load() != node.Name
 }
