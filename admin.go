@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
-	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -52,6 +50,13 @@ type Schema struct {
 	// MaxBytes, unless it is zero, limits the table's size, compressed and in one copy. Beyond it,
 	// all writes but deletes fail with [ErrPrecondition]. See docs/operating/quotas.md.
 	MaxBytes int64 `json:"max_bytes,omitempty"`
+	// MaxFuture, unless it is zero, limits how far ahead of the cluster's time a new cell may be stamped.
+	// A write with a later timestamp fails with [ErrInvalid]. The cells that the table already has stay.
+	MaxFuture time.Duration `json:"max_future_ns,omitempty"`
+	// ReadOnly says that all writes and drops of rows fail with [ErrPrecondition]. [Client.CreateTable] ignores it: see [SetReadOnly].
+	ReadOnly bool `json:"read_only,omitempty"`
+	// Follows, unless it is empty, is the ID of the cluster that the table follows. It is then ReadOnly. See [Client.Follow].
+	Follows string `json:"follows,omitempty"`
 	// Instance is the Bigtable instance under which the table was made, as projects/P/instances/I, and the
 	// only one that shows it. A table that [Client.CreateTable] makes belongs to none, whatever is given here.
 	Instance string `json:"instance,omitempty"`
@@ -59,7 +64,10 @@ type Schema struct {
 
 func schemaOf(t *schema.Table) Schema {
 	s := Schema{Name: t.Name, Families: make([]Family, len(t.Families)), Protected: t.Protected, NoBloomFilters: t.NoBloomFilters, TierAfter: t.TierAfter}
-	s.Instance, s.MaxBytes = string(t.Instance), t.MaxBytes
+	s.Instance, s.MaxBytes, s.MaxFuture = string(t.Instance), t.MaxBytes, t.MaxFuture
+	if s.ReadOnly = t.ReadOnly; t.Replica != nil {
+		s.ReadOnly, s.Follows = true, t.Replica.Source.Cluster
+	}
 	for i, f := range t.Families {
 		s.Families[i] = Family{Name: f.Name, Rule: ownRule(f.Rule), Aggregate: f.Aggregate}
 	}
@@ -74,7 +82,7 @@ func (c *Client) CreateTable(ctx context.Context, s Schema, cuts ...[]byte) erro
 	for _, f := range s.Families {
 		request.Families = append(request.Families, schema.Change{Op: schema.Create, Family: f.Name, Rule: f.Rule, Aggregate: f.Aggregate})
 	}
-	request.MaxBytes = s.MaxBytes
+	request.MaxBytes, request.MaxFuture = s.MaxBytes, s.MaxFuture
 	_, err := c.inner.CreateTable(ctx, request)
 	return classifiedWrite(err)
 }
@@ -125,6 +133,13 @@ func (c *Client) DropMark(ctx context.Context, table string) (DropMark, error) {
 func (c *Client) Time(ctx context.Context) (Timestamp, error) {
 	micros, err := c.inner.Time(ctx)
 	return Timestamp(micros), classified(err)
+}
+
+// TimeBounds asks every server for its time. No put that ended before the call is later than fastest,
+// and none that begins after the call is earlier than slowest. A server that does not answer is left out.
+func (c *Client) TimeBounds(ctx context.Context) (slowest, fastest Timestamp, _ error) {
+	low, high, err := c.inner.TimeBounds(ctx)
+	return Timestamp(low), Timestamp(high), classified(err)
 }
 
 // TimeSpan is Micros timestamps in a row, beginning at From.
@@ -182,6 +197,11 @@ func SetTierAfter(age time.Duration) Change {
 // SetMaxBytes changes [Schema.MaxBytes]. It needs admin rights on [AllTables].
 func SetMaxBytes(limit int64) Change { return func(a *alteration) { a.request.MaxBytes = &limit } }
 
+// SetMaxFuture changes [Schema.MaxFuture].
+func SetMaxFuture(limit time.Duration) Change {
+	return func(a *alteration) { a.request.MaxFuture = &limit }
+}
+
 // AlterTable makes all the changes, in order, or none.
 func (c *Client) AlterTable(ctx context.Context, table string, changes ...Change) error {
 	a := alteration{wire.AlterTableRequest{Name: table}}
@@ -197,59 +217,16 @@ func (c *Client) DropTable(ctx context.Context, table string) error {
 	return classifiedWrite(c.inner.DropTable(ctx, table))
 }
 
-// maxKeyDrops is how many single keys DropRows drops as ranges. Each drop is a write to the catalog, and takes over 10 ms.
-const maxKeyDrops = 16
-
-// DropRows deletes all the rows of a set, a range and a tablet at a time: after
-// an error, some may be gone. It suits a few large ranges. If the set has many
-// single keys, those are deleted by one batch of [DeleteRow], unless the cluster
-// is full. If ctx is cancelled, it returns once the drop can take no later write,
-// which may take about a second.
+// DropRows deletes all the rows of a set, a tablet at a time: after an error, some may be gone. The set may
+// have thousands of ranges, but a tablet is rewritten for every few thousand. So single rows that need neither a record
+// nor erasure within a week go far faster by a [Batch] of [DeleteRow]. If ctx is cancelled, it returns once
+// the drop can take no later write, which may take about a second.
 func (c *Client) DropRows(ctx context.Context, table string, rows RowSet) error {
 	ranges, err := rows.set()
 	if err != nil {
 		return err
 	}
-	singles := slices.DeleteFunc(slices.Clone(ranges), func(r keys.Range) bool { return !r.IsSingle() })
-	begun := false
-	if len(singles) > maxKeyDrops {
-		// The first key is still dropped, which checks the table and the caller's right to drop from it.
-		if err := c.inner.DropRows(ctx, table, singles[0]); err != nil {
-			return classifiedWrite(err)
-		}
-		refused, err := c.deleteRows(ctx, table, singles[1:])
-		if err != nil {
-			return classified(partly(err))
-		}
-		ranges, begun = append(slices.DeleteFunc(slices.Clone(ranges), keys.Range.IsSingle), refused...), true
-	}
-	for _, r := range ranges {
-		if err := c.inner.DropRows(ctx, table, r); err != nil && begun {
-			return classified(partly(err))
-		} else if err != nil {
-			return classifiedWrite(err)
-		}
-		begun = true
-	}
-	return nil
-}
-
-// deleteRows deletes single keys by one batch, and returns those that were refused. A drop may still
-// take those: a full cluster refuses every write, and drops are the way out of that.
-func (c *Client) deleteRows(ctx context.Context, table string, singles []keys.Range) (refused []keys.Range, _ error) {
-	var deletes Batch
-	for _, r := range singles {
-		deletes.Add(r.Start, DeleteRow())
-	}
-	for i, err := range c.inner.Table(table).Write(ctx, &deletes.cells, deletes.entries) {
-		if err == nil {
-			continue
-		} else if !errs.KindOf(err).Refused() || ctx.Err() != nil {
-			return nil, err
-		}
-		refused = append(refused, singles[i])
-	}
-	return refused, nil
+	return classifiedWrite(c.inner.DropRows(ctx, table, ranges...))
 }
 
 // Flush writes what the servers hold of a table in memory to sorted files.
@@ -307,6 +284,14 @@ type (
 	// Status names the Leader, counts Tables, Tablets and those Unserved, and
 	// lists Servers, Stores and any Notes for a person. Needs has those to be acted on.
 	Status = wire.Status
+	// Top lists the busiest Tables, Tablets and Callers of the last Seconds.
+	Top = wire.Top
+	// BusyTable is a Table's Load, in cells written a second or what costs as much, and the rates that make it up.
+	BusyTable = wire.BusyTable
+	// BusyTablet is that of the keys from StartKey to EndKey, on a Server.
+	BusyTablet = wire.BusyTablet
+	// BusyCaller is that of one Token and Host.
+	BusyCaller = wire.BusyCaller
 	// Overdue lists the Cells and Backups that have outlived their limits.
 	Overdue = wire.Overdue
 	// OverdueCells are those of a Table and Family, under a MaxAge, with timestamps From one time Until another.
@@ -326,6 +311,8 @@ type (
 	ServerStatus = wire.ServerStatus
 	// Load is a server's tablets, rates, bytes and merging debt.
 	Load = wire.Load
+	// StreamStatus is the Table, retention, age and Partitions of a change stream, or why it is Broken.
+	StreamStatus = wire.StreamStatus
 	// StoreStatus is the Name, Domain, Addr, health and space of a storage node.
 	StoreStatus = wire.StoreStatus
 )
@@ -416,6 +403,12 @@ func (c *Client) ForgetStore(ctx context.Context, name string) error {
 func (c *Client) Status(ctx context.Context) (*Status, error) {
 	status, err := c.inner.Status(ctx)
 	return status, classified(err)
+}
+
+// Top returns the tables, tablets and callers that have caused the most work in the last seconds. It needs an admin of all tables.
+func (c *Client) Top(ctx context.Context) (*Top, error) {
+	top, err := c.inner.Top(ctx)
+	return top, classified(err)
 }
 
 // StatusBeforeStop is the Status by which tern safe-to-stop judges. The master first calls every other master and server, and

@@ -129,6 +129,7 @@ func (c *Client) CopyOut(ctx context.Context, backup string, to *Copy) error {
 
 // CopyIn makes a new table out of a copy, which may be from any cluster. The table
 // appears only when it is whole. If it is cut short, the same call goes on where it left off.
+// Afterwards, give from.Source and from.Started to [Client.DropsSince].
 func (c *Client) CopyIn(ctx context.Context, table string, from *Copy, o RestoreOptions) error {
 	return classified(from.In(ctx, c.inner, table, o.KeepRules))
 }

@@ -47,6 +47,10 @@ type BulkOptions struct {
 	// OnFailure, if set, is told of each write that failed, one at a time. The key
 	// is valid during the call, which must not use the writer.
 	OnFailure func(row []byte, err error)
+	// OnDone, if set, is told in the same way of every write, with a nil error if it was acknowledged. Writes
+	// are numbered from 0, in the order in which Add took them. Those of one row are told of in that order,
+	// unless no server was found for one. It lets a program record how far it has come, without a Flush.
+	OnDone func(number int, err error)
 }
 
 // BulkWriter writes a stream of rows in the background, sending those for one
@@ -99,6 +103,7 @@ type bulkBatch struct {
 	key      batchKey
 	backlog  *bulkBacklog
 	writes   *buffer
+	numbers  []int // Of those, if there is an OnDone.
 	bytes    int
 	finished bool          // Whether done is closed.
 	sealed   bool          // It takes no more writes.
@@ -147,7 +152,7 @@ func (w *BulkWriter) Add(row []byte, mutations ...Mutation) error {
 	if server == nil || w.unplaced.rows[hash] > 0 {
 		w.hold(hash, row, mutations)
 	} else {
-		w.addTo(w.batchFor(hash, batchKey{server: server}), func(b *buffer) { b.Add(row, mutations...) })
+		w.addTo(w.batchFor(hash, batchKey{server: server}), w.taken, func(b *buffer) { b.Add(row, mutations...) })
 	}
 	return nil
 }
@@ -165,10 +170,12 @@ func (w *BulkWriter) batchFor(hash uint64, key batchKey) *bulkBatch {
 	return slot.batch
 }
 
-// addTo accounts for the one write that add adds. It needs w.mu.
-func (w *BulkWriter) addTo(b *bulkBatch, add func(*buffer)) {
+// addTo accounts for the one write that add adds, which was the nth to be taken. It needs w.mu.
+func (w *BulkWriter) addTo(b *bulkBatch, nth int, add func(*buffer)) {
 	before := b.writes.Size()
-	add(b.writes)
+	if add(b.writes); w.options.OnDone != nil {
+		b.numbers = append(b.numbers, nth-1)
+	}
 	b.backlog.writes++
 	w.charge(b, b.writes.Size()-before+rowOverheadBytes)
 	if b.bytes >= min(w.options.MaxBytes/minBulkBatches, maxBulkBatchBytes) {
@@ -298,9 +305,9 @@ func (w *BulkWriter) run(b, after *bulkBatch) {
 	w.mu.Unlock()
 
 	if b.key.failure != nil {
-		w.report(&b.writes.Batch, slices.Repeat([]error{b.key.failure}, b.writes.Len()))
+		w.report(b, slices.Repeat([]error{b.key.failure}, b.writes.Len()))
 	} else {
-		w.send(&b.writes.Batch, width)
+		w.report(b, w.send(&b.writes.Batch, width))
 	}
 	w.finish(b)
 }
@@ -311,7 +318,7 @@ func (w *BulkWriter) finish(b *bulkBatch) {
 	b.finished = true
 	b.backlog.writes -= b.writes.Len()
 	w.buffers.put(b.writes)
-	b.writes = nil
+	b.writes, b.numbers = nil, nil
 	b.backlog.sent--
 	w.charge(b, -b.bytes)
 	if b.backlog.bytes == 0 {
@@ -322,32 +329,44 @@ func (w *BulkWriter) finish(b *bulkBatch) {
 	w.room.Broadcast()
 }
 
-func (w *BulkWriter) send(b *Batch, width int) {
+func (w *BulkWriter) send(b *Batch, width int) []error {
 	failures := w.table.inner.WriteWith(w.ctx, &b.cells, b.entries, client.WriteOptions{Patient: true, Batched: true, Width: width, Made: b.made})
-	if failures == nil {
-		return
-	}
-	if w.options.AtLeastOnce {
+	if failures != nil && w.options.AtLeastOnce {
 		w.resend(b.spans(), b.made, failures)
 	}
-	w.report(b, failures)
+	return failures
 }
 
-func (w *BulkWriter) report(b *Batch, failures []error) {
-	writes := b.spans()
+// report takes nil failures if all were acknowledged.
+func (w *BulkWriter) report(b *bulkBatch, failures []error) {
+	if failures == nil && b.numbers == nil {
+		return
+	}
+	var writes []block.Span
+	if failures != nil {
+		writes = b.writes.spans()
+	}
 	w.reporting <- struct{}{}
 	defer func() { <-w.reporting }()
-	for i, err := range failures {
-		if err == nil {
-			continue
+	for i := range b.writes.Len() {
+		var err error
+		if failures != nil && failures[i] != nil {
+			err = classifiedWrite(failures[i])
+			w.noteFailure(b.writes.cells.Row(writes[i].From), err)
 		}
-		row, err := b.cells.Row(writes[i].From), classifiedWrite(err)
-		if w.failed++; w.example == nil || errors.Is(err, ErrUnknown) && !errors.Is(w.example, ErrUnknown) {
-			w.example = fmt.Errorf("row %s: %w", keys.Quote(row), err)
+		if b.numbers != nil {
+			w.options.OnDone(b.numbers[i], err)
 		}
-		if w.options.OnFailure != nil {
-			w.options.OnFailure(row, err)
-		}
+	}
+}
+
+// noteFailure needs w.reporting.
+func (w *BulkWriter) noteFailure(row []byte, err error) {
+	if w.failed++; w.example == nil || errors.Is(err, ErrUnknown) && !errors.Is(w.example, ErrUnknown) {
+		w.example = fmt.Errorf("row %s: %w", keys.Quote(row), err)
+	}
+	if w.options.OnFailure != nil {
+		w.options.OnFailure(row, err)
 	}
 }
 

@@ -145,3 +145,32 @@ func TestBulkWriterKeepsRowsInOrderWhileCallsOvertakeEachOther(t *testing.T) {
 		}
 	})
 }
+
+func TestABulkWriterTellsOfEachWriteByItsNumber(t *testing.T) {
+	inFake(t, func(t *testing.T, c *wiretest.Cluster, table *Table) {
+		r, rows := testkit.Rand(t), make([]string, 3000)
+		for i := range rows {
+			rows[i] = fmt.Sprint("ahp"[r.IntN(3):][:1], r.IntN(20))
+		}
+		c.Refuse = func(_ string, row []byte) error {
+			if row[1] == '7' {
+				return errs.New(errs.Invalid, "no sevens")
+			}
+			return nil
+		}
+		told, last := 0, map[string]int{}
+		w := table.NewBulkWriter(t.Context(), BulkOptions{MaxBytes: 64 << 10, OnDone: func(number int, err error) {
+			row := rows[number]
+			stored := slices.Contains(c.Values(row), fmt.Sprint(number))
+			if before, had := last[row]; had && before >= number || stored != (err == nil) || stored == (row[1] == '7') {
+				t.Errorf("write %d, to row %s, came after %d, with %v", number, row, before, err)
+			}
+			told, last[row] = told+1, number
+		}})
+		for i, row := range rows {
+			testkit.Check(t, w.Add([]byte(row), put(fmt.Sprint(i))))
+		}
+		_ = w.Close()
+		testkit.Equal(t, "the writes told of", told, len(rows))
+	})
+}

@@ -81,9 +81,9 @@ func (w *BulkWriter) placeFound(sought *Batch, servers []*locate.Server, failure
 		}
 		key := batchKey{server: servers[i], failure: failure}
 		if failure != nil {
-			w.addTo(w.openBatch(key), func(b *buffer) { b.addSpan(span, sought.made, i) })
+			w.addTo(w.openBatch(key), u.numbers[i], func(b *buffer) { b.addSpan(span, sought.made, i) })
 		} else {
-			w.addTo(w.batchFor(hash, key), func(b *buffer) { b.addSpan(span, sought.made, i) })
+			w.addTo(w.batchFor(hash, key), u.numbers[i], func(b *buffer) { b.addSpan(span, sought.made, i) })
 		}
 	}
 	for i, span := range u.writes.spans() {

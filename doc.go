@@ -30,5 +30,5 @@
 // minute without progress.
 //
 // While a server is pushing back, a [BulkWriter] waits in the same way. Other
-// writes are slowed, and then refused with a [RetryAfter].
+// writes wait too, unless the pause is long, and end as refused with a [RetryAfter].
 package tern

@@ -129,7 +129,3 @@ func (e *BatchError) Is(target error) bool {
 	}
 	return slices.ContainsFunc(e.Errors, func(err error) bool { return errors.Is(err, target) })
 }
-
-// partly returns err as the error of a call that has already changed something,
-// which therefore cannot be called refused.
-func partly(err error) error { return errs.New(errs.Unknown, "only partly done: %w", err) }

@@ -52,6 +52,12 @@ func Sample(probability float64) Filter {
 	return Filter{filter.Tree{Op: filter.RowSample, Probability: probability}}
 }
 
+// Shard keeps part i of n, counting from 0. A hash of its key alone gives each row its part, so the parts make up the table
+// exactly, whenever each is read and whatever its tablets do. Servers still read the keys of the other parts.
+func Shard(i, n int) Filter {
+	return Filter{filter.Tree{Op: filter.RowShard, From: int64(i), Count: n}}
+}
+
 // KeyMatches keeps the rows whose key matches a pattern.
 func KeyMatches(pattern string) Filter { return withText(filter.RowRegex, pattern) }
 

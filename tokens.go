@@ -13,8 +13,11 @@ const AllTables = access.All
 //
 //	Read    []string // These tables can be read,
 //	Write   []string // these written,
-//	Admin   []string // and these read, written, made, altered and dropped.
+//	Follow  []string // these read, and followed by a second site,
+//	Admin   []string // and these read, written, followed, made, altered and dropped.
 //	Monitor bool     // Metrics and the cluster's status can be seen.
+//
+//	Background bool // Its bearers' reads and writes yield to all others.
 //
 //	RowsPerSecond, BytesPerSecond int64 // Unless zero, its bearers together are slowed to these: see docs/operating/quotas.md.
 //

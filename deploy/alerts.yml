@@ -126,6 +126,20 @@ groups:
         annotations:
           summary: The off-site copy is late, so a loss of the site would lose more writes. Run tern offsite status.
 
+      - alert: TernStreamStalled
+        expr: tern_stream_age_seconds > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The change streams stand still, and writes to their tables will be refused once the logs are full. Run tern status.
+
+      - alert: TernReplicaBehind
+        expr: tern_replica_lag_seconds > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A table is far behind the site that it follows, so a failover would lose more writes. Run tern status.
+
       - alert: TernClockOff
         expr: abs(tern_cluster_clock_offset_seconds) > 2
         for: 2m

@@ -93,6 +93,26 @@ tests:
         eval_time: 5m
         exp_samples: [{labels: '{instance="stuck"}', value: 1}, {labels: '{instance="empty"}', value: 1}]
 
+  - name: change streams
+    interval: 1m
+    input_series:
+      - {series: 'tern_stream_age_seconds{instance="flowing"}', values: 1 1 55 1 1 1}
+      - {series: 'tern_stream_age_seconds{instance="stuck"}', values: 1+60x10}
+    promql_expr_test:
+      - expr: 'count by (instance) (ALERTS{alertstate="firing", alertname="TernStreamStalled"})'
+        eval_time: 3m
+        exp_samples: [{labels: '{instance="stuck"}', value: 1}]
+
+  - name: a second site
+    interval: 1m
+    input_series:
+      - {series: 'tern_replica_lag_seconds{instance="following"}', values: 2 2 55 2 2 2}
+      - {series: 'tern_replica_lag_seconds{instance="stuck"}', values: 2+60x10}
+    promql_expr_test:
+      - expr: 'count by (instance) (ALERTS{alertstate="firing", alertname="TernReplicaBehind"})'
+        eval_time: 3m
+        exp_samples: [{labels: '{instance="stuck"}', value: 1}]
+
   - name: bridges in trouble
     interval: 1m
     input_series:

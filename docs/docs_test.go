@@ -41,7 +41,7 @@ func glob(patterns ...string) (files []string) {
 
 // pages leaves out the journal, which speaks of the code as it once was.
 func pages() []string {
-	return glob("README.md", "CHANGELOG.md", "CONTRIBUTING.md", "docs/*.md", "docs/*/*.md", "examples/*.md", "bench/*.md", "bench/*/README.md", "test/*/README.md")
+	return glob("README.md", "CHANGELOG.md", "CONTRIBUTING.md", "docs/*.md", "docs/*/*.md", "examples/*.md", "bench/*.md", "bench/*/README.md", "test/*/README.md", "test/sim/failures.md")
 }
 
 var (
@@ -158,10 +158,10 @@ func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
 
 func TestEveryKnownFailureHasATest(t *testing.T) {
 	const known = 35
-	text := read(t, "docs/developing/failures.md")
+	text := read(t, "test/sim/failures.md")
 	for n := 1; n <= known; n++ {
 		if !regexp.MustCompile(fmt.Sprintf("(?m)^\\| %d \\|.*`\\w+\\.Test\\w+`", n)).MatchString(text) {
-			t.Errorf("docs/developing/failures.md names no test for failure %d", n)
+			t.Errorf("test/sim/failures.md names no test for failure %d", n)
 		}
 	}
 }

@@ -30,3 +30,23 @@ so this takes no goroutine and no buffer.
 
 ## Wrong guesses
 None so far.
+
+## Later details, as of cluster version 7
+
+1. **`tern.Table.Scan`** asks the owner of the range's first key with `wire.Read`. A miss in the location cache costs one
+   `wire.Locate` at the server that has that part of the catalog. A client that is refused first asks that server where the tablet
+   went (`wire.Forward`), and hears as soon as it is served there.
+2. **`tabletgroup.Snapshot`** pins the tablet's memtables and slices, as far as the log is durable, and has `wal` ask the storage
+   nodes whether this incarnation is fenced. The answer comes while the read runs, and nothing is sent before it.
+3. **`tablet`** opens a cursor on each layer. It passes over slices whose keys hold other times. `sstable` passes over a section that its footer shows to have nothing in the
+   range, and over blocks outside the filter's times and columns, and otherwise takes blocks from its cache or from `files`.
+   `mergeiter` interleaves the cursors a span at a time and leaves out what is deleted or expired. Once a column or a row has as many cells as
+   the filter can use, it has the layers skip the rest. A scan starts after a stretch that an earlier one found to hold only deleted rows.
+4. **`scanreply`** applies the `filter` and the limit. A stored block that needs no change is sent just as it is stored, unless it may hold a dead cell.
+   If nothing else rules that out, its spans wait until all its cells have turned out to be in the answer.
+5. The client yields rows. At the end of the tablet, or if the call breaks, it asks again for the keys after the last
+   whole row. The server remembers nothing between calls, so splits and moves cannot make a scan skip or repeat.
+
+A count, a series or a search for the latest rows is a scan that stays on the server. The client cuts its ranges at the tablets' ends, and sends each owner
+its share with `wire.Reduce`, several calls at once. In place of `scanreply`, `reduce` folds the cells. A reply says which keys it has not reached, and the
+client takes it whole or not at all.

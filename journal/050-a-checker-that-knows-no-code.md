@@ -30,3 +30,16 @@ wrong. Two runs were at first undecided (051), and one hid a fault of `tern chec
 
 Unavailability was at first measured on the contested rows alone. One run reported 0.7 s and then took 10.7 s to be declared
 back, so the figure now includes the waits of single-row reads of the ledger.
+
+## Later details, as of cluster version 7
+
+- `reshape`: Splits, moves, merges, flushes and compacts, two at a time. Only those that succeed are counted.
+- `wipe`: Restarts a store, or one master of several, with an empty folder. Once a store is refilled, or a recovery waits for it, its folder is confirmed as by `tern forget-disk`.
+- `rollback`: The same, with a copy of its folder taken 1 to 5 s before, while it ran. The first such storage node stays unconfirmed, and the others are confirmed once they are repaired.
+- `rot`: Flips a bit in a third of a running store's files; or kills it, and also cuts files short. It spares `LABEL`.
+
+The last three share a loop, which damages one disk and then waits for `tern check` to pass. While a master catches up from
+such damage, the other masters are left alone.
+
+With `--bucket`, the cluster keeps its sorted files there. The run does nothing to the store, but
+`e2e.TestChaosOnABucket` makes it hang, lag, refuse and lose answers meanwhile.

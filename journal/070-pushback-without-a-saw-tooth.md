@@ -52,3 +52,16 @@ being moved and losing its throttle, without a log to prove it; such moves now g
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | fleet | 16 | 1.00 | 5.5, 8.9 ms | 10,785 | 0 | 409 ms | 4 s |
 | random | 16 | 1.10 | 5.3, 5.1 ms | 11,714 | 0 | 403 ms | 7 s |
+
+## Later details, as of cluster version 7
+
+A tablet's *depth* is the most files that a read of one row may have to touch or, with time windows, a scan of the last day if that is more.
+Old windows that such reads pass over do not count, nor do four slices that may overlap because of late cells. Compaction keeps the depth to 11. Beyond that:
+
+1. The server works out how long its overdue merges will take. If the tablet would reach a depth of 17 sooner, its writes
+   are paced so that it will not. The pace falls as fast as it must, and rises slowly while compaction is the bottleneck.
+2. Rows that come too soon are refused, and the rest of their write applied. The client sends them again, unless the pause is 0.4 s or more.
+3. At 17 the tablet takes no writes until a merge ends. Emptying its memtables, or a move, may still add a file or two.
+
+Readers, other tablets and the catalog are never paced. But a writer whose every batch has a row for the slow tablet goes
+at that tablet's pace. A server that merges slowly also puts off merges that would take over 10 s, in favour of small ones.

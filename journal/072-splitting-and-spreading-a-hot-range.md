@@ -40,3 +40,12 @@ split and five moves in the fill, two moves for size 20 s later, and nothing in 
 ## Repeated
 On a machine that ran nothing else, for 30 s each: *together* split after 1.29 s, was spread after 2.0 s, and its worst write took 72 ms;
 *rising* 1.24 s, 9.3 s and 108 ms; *edge* carried 300,000 a second on one tablet, with a worst write of 36 ms.
+
+## Later details, as of cluster version 7
+
+A tablet that is **too big** is cut into equal parts, up to 16 at once. The parts can split again straight away.
+
+*Load* is cells written a second, with each read counted by what it goes through. A tablet is **too busy** when it has over half of a
+server's fair share, and over 20,000. Its server samples the keys for a second, and cuts it into pieces of a quarter of a
+share. A cut proposed by the first half of the sample is made only if it divides the second half too. Servers split
+without the master, and keep serving while they do.

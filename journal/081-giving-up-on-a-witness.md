@@ -28,3 +28,12 @@ docs/storage.md says so. Counting at each sync would close the gap, at the price
 
 ## Wrong guesses
 None. With the comparison taken out, `TestOldDiskIsNotBelievedOnceTheThirdIsLost` fails, as it should.
+
+## Later details, as of cluster version 7
+
+When all nodes start again, recovery wants to hear from the three that held the end of each log. If one is still down
+20 s after its lease has run out, or is forgotten, recovery goes on with the other two, unless either's disk has been
+found empty or old, lacks bytes that it is known to have synced, or has a damaged last record. So the cluster serves within a minute even if a machine never returns. A node that is back, but whose disk cannot
+read its copy, is passed over in the same way, as is one that has not answered the master for 27 s, or the other two for 10 s. If that disk hangs or crawls instead, recovery waits 10 s for it first.
+
+In these cases the absent disk may be the only one that knows of an acknowledged write, so the log's tablets wait for it. `tern status` says "recovery waits for" and its name (B527).

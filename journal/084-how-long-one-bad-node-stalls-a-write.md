@@ -34,3 +34,25 @@ roll waiting for etcd, and have not looked further.
 ## Wrong guesses
 We first changed the members of a running etcd client with `SetEndpoints`. The race detector caught that racing with the
 client's own start. Each change now makes a new client.
+
+## Later details, as of cluster version 7
+
+A read turns to another copy after 15 ms. A write needs two copies of three, and takes one more sync, at a witness, until its log has left the node:
+after 2 s, or when the lease ends. From then on nothing waits for it, but a log that is left with two copies keeps a witness if there is one. New files go to other nodes. In a cluster of three they get
+two copies, and the third when the node is back.
+
+After `--lost-after`, or at once with `tern forget-store NAME`, each of its *volumes* (a set of files on three nodes; a
+node is in eight or more) gets a new member, and all of those copy at the same time (how long that takes). Files with the fewest copies go
+first. The new member must be in another failure domain than the other two. If there is no such node, the cluster
+carries on with two copies, and `tern check` fails until you add one.
+
+No volume gets a new member while storage nodes in most failure domains are away, since the masters cannot then tell that they have not been replaced.
+`tern forget-store` on those nodes ends that wait.
+
+`tern status` names a node that two servers have avoided for 10 s, as they do one whose syncs take over 2 s. It is used again once a sync takes under a second.
+
+A node that holds its lease but does not answer the leading master, while most others do, or that the other storage nodes cannot reach, is treated as one that is down. It is replaced
+in the same way, though it is never called `LOST`.
+
+A lost node may come back at any time, with or without its data. It is used again, and whatever it holds that is no
+longer its to hold is deleted. Files that only it has are read from it until they have been copied. To retire a node that still runs, drain it.

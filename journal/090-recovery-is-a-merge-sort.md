@@ -42,3 +42,14 @@ We first saved the largest piles. At 20 GB a read then touched up to 13 files, b
 again and again.
 
 Using every core has a price that the single goroutine had not: other tablets' reads wait longer meanwhile.
+
+## Later details, as of cluster version 7
+
+3. `assign` asks all the catalog's tablets at once for the rows that it owned, and deals them out to **recovery workers**: up to 64
+   survivors that do not seem cut off.
+4. Each worker claims its rows (`tabletgroup.Open`). The workers share out the log's segments (`replay`): each is read once, and
+   sorted into compressed runs for each tablet. A worker fetches its runs in log order, and collects them in memory of
+   their own, so its writers never wait for room.
+5. When the log ends, or that memory is short, a tablet's recovered edits are merged into one slice and committed with its place in
+   the log. With the last slice the row is pointed to the worker's own log, and the tablet serves. If the worker dies first,
+   the row still points to the first log, and the next worker goes on from the last slice.

@@ -45,3 +45,33 @@ A relay's delivery now counts as given up only by the shares that are in its rec
 
 - That a record could enter the index after its append. Its terms may run out between the check and the append, and a read in that gap would miss it. The record is therefore announced before the check, and a read waits for that one commit if it may be overdue. Taking the commit lock instead would put the read behind the whole backlog.
 - That a cancelled attempt stays refused. One whose `Stop` has been renewed beyond its `Until` passes again once the guard has forgotten the cancellation. The model found that. Such work is stopped by ceasing to renew it, so the model does the same.
+
+## Later details, as of cluster version 7
+
+1. **`tern.Table.Write`** takes a batch. `client` finds each row's server in the `locate` cache, packs each server's
+   share into one `block` (cells stored by column) and sends it with `wire.Write` over `rpc`. A Bigtable client's
+   `MutateRows` joins here: `bigtable` lets it in (`admission`), decodes it (`rowcodec`, `translate`) and calls the same client.
+   Calls that set cells of one row are first merged, whatever their connections, into one write for each owner.
+   Each share passes through the client's queue for that server, where small ones share a call.
+   The small shares of a batch for ten servers or more go through relays.
+2. `rpc` waits for a core at the server's gate (`admit`), or refuses the call undecoded. **`tabletserver.write`** passes it to the data `tabletgroup`: the tablets that share one log and one memory budget.
+3. **`tabletgroup.Write`** checks that there is memory, and each entry against its tablet's range and families. It refuses the entries
+   of a tablet (`backpressure`) whose merging is behind. Then **`commit`**, under the group's commit lock, sees that the attempt has not been given up (`late`), queues the client's bytes as one record of the log
+   and copies the cells to each tablet's memtable (`lsm/memtable`). Nobody can see them yet.
+4. **`wal`** sends all that is queued, at once or on its beat, to the three `store` nodes that hold its open segment. Each appends, syncs the segment or its journal,
+   raises a high-water mark and answers. The second answer makes the record durable, and so visible; the server replies.
+
+So a write becomes durable in `store.appender.acknowledge`, on its second storage node. The server waits for that in `commit.Pipeline.AwaitDurable`, which calls `wal.Writer.Wait`.
+If the caller gives the write up before then, reads of its rows wait too. `commit` indexes such rows once, so a backlog does not slow other reads.
+
+In the background, a memtable **packs** its durable cells: it sorts and compresses them into an SSTable that stays in memory. A reading of
+96 bytes then takes about 20, where it took 170. If a tablet is mostly read one row at a time and memory allows, its packed cells are rewritten in small blocks, which decode faster.
+
+Later, when memory runs short or the log grows long, the tablet group **flushes**: it writes the memtables of several tablets as
+sections (`sstable`) of one file (`files`), and commits to each tablet's row (`catalog`) a new slice and a new place in
+the log. Segments that no tablet needs are deleted. When a tablet has too many slices, `compaction` picks some to
+merge, by time window or by size, and `pacing` says how fast. Files that no row names are deleted by the master's `filegc`, and by nothing else. It also tells the
+servers of files that are mostly dead, and the last tablets in them copy their slices out.
+
+A conditional write, an increment or an addition to an aggregate is a `tabletgroup.Txn`: it locks the row, reads it, lets `update`
+decide, and goes on at step 3.

@@ -27,3 +27,15 @@ What is left is a file with tabs that has coordinates with a point, no comma at 
 ## Wrong guesses
 
 That any number with "a sure point" is evidence. It only means that the point sets no thousands apart, which is also true of versions and dates.
+
+## Later details, as of cluster version 7
+
+- `1.234` in CSV whose separator is not the comma, or that has had a decimal comma, unless the file shows its decimal point, as below: `--decimal point` to keep it
+- with `--decimal comma`, `1.234` or `1.234.567`, unless its column has by then shown decimal commas alone, which makes it `1234`: the file without points between thousands
+- `3.56938E+14` in a field of the key: the number in full, which a spreadsheet has rounded, or `{device:text}`
+- `bus#7` as the first field of `{device}#{time}`, which would lie among the rows of `bus`: another separator, or `{device:text}` if only times and numbers of fixed width follow
+
+A column shows its decimal point by an earlier number such as `1.5`, if it has had no other mark. A file with tabs or bars and no decimal comma may show it on any line:
+in the column or, if that has no whole number, by a fraction such as `52.50001` in another, unless the file has a number such as `1.234.567`. A pipe cannot, since it is read only once.
+
+The rule for separators holds for all of them, and for binary values. So prefer `#` to a sign that names have, such as `-` or `/`. A field with no separator after it needs `:text` too, unless it is the last.

@@ -1,6 +1,7 @@
 # One design of the write path: one admission, one window, one rule for sending again
 
-**This is a design, and is not built.** Its first step, the [commit package](1100-the-commit-step-is-a-package.md), is. Figures are single runs of 5206ee07 on a busy machine, unless they are marked as reasoned.
+**This is the design as it was before it was built.** What was built departs from it: see [the admission](1300-one-admission-for-each-process.md), [names](1310-a-name-is-applied-once.md),
+[windows](1320-a-window-and-a-line-that-sheds.md) and [shares](1341-shares-are-sent-again.md). Figures are single runs of 5206ee07 on a busy machine, unless they are marked as reasoned.
 
 ## Problem
 

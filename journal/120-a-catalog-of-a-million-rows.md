@@ -38,3 +38,9 @@ model, a master of 1.2 million tablets with full histories needs 4.3 GB of live 
 
 - That the catalog could be treated like any other table. Its load is nothing, and then everything for ten seconds.
 - That rows passed on undecoded would take a quarter of the memory.
+
+## Later details, as of cluster version 7
+
+Its tablets split only for size, and a new table has it cut beforehand at every 8,192nd row. They take no part in
+balancing: the master just sees that no server has more than its share of them. A table can be created with up to two
+million cuts. A backup's rows are kept in tablets that are 32 times as large, so a month of daily backups adds about as many as their table has.

@@ -34,3 +34,18 @@ The catalog is cut for the copy as it is for the source. At 30,000 tablets copyi
 - That a restored table should keep its rules. A backup older than the age limit then comes back empty. Bigtable drops them, and an era (016)
   does that exactly: what had expired at the backup's horizon stays dead, and nothing more expires.
 - That a backup need not say how it is encrypted. Google's Go client crashes if the field is missing.
+
+## Later details, as of cluster version 7
+
+- **Time** goes by tablets, not bytes: each is flushed, and its row of the catalog is copied. On one shared machine, 10 million rows in 5
+  tablets took 14 ms, 30,000 tablets 4 s and 120,000 tablets 16 s, most of that in flushing. Restoring them took 30 ms, 3 s and 12 s.
+  A tablet that is being recovered is waited for.
+- **Space:** none at first. As the table's files are merged or expire, the backup keeps the old ones, each of them whole, even if other
+  tables had most of it. While the storage nodes are full no backup can be taken.
+- No file is deleted while rows are being copied. `tern check` reads the backups' files too. A cluster may have 1,000 backups.
+
+**How it works.**
+
+A backup is a table that nobody serves: one record in etcd, and rows in the catalog that have no owner.
+`internal/master/tables/backups.go` says why the collector cannot take its files, and journal 151 what else
+was considered.

@@ -38,3 +38,16 @@ places are row keys of whichever table they fall in. Each caller now gets the cu
 ## Wrong guesses
 
 At first, callers with unknown tokens could wait for etcd's answer in any number. One gRPC connection carries a thousand calls, so now only 256 may.
+
+## Later details, as of cluster version 7
+
+A token is 130 random bits, and is shown once: etcd has only its SHA-256. It does not expire. Every node holds all the hashes, so
+**no read or write waits for a master or for etcd,** and tokens go on working for rows while those are down.
+
+A node that has lost etcd may have missed a revocation, so it asks etcd before it shows a token its metrics, its profiles or an admin's page. A master that gets no answer asks the leading master about an admin's token.
+If that fails too, a token gets only the metric `tern_healthy`, which `/healthz` tells anybody. A machine's certificate still gets everything.
+
+**A token stops working when `tern token revoke` returns,** on open connections too. The leading master tells every server and master, and waits until each has heard, or
+has lost its lease and, if it is a server, been fenced. Each node also asks etcd once a second, and looks the token up for every call.
+A read, conditional write, profile or call to the master that is still running is ended within two seconds.
+A plain write that had begun may finish, and so may the sending of what a read has already found.

@@ -26,3 +26,10 @@ different tokens do not share calls. That suits a token for each service. It wou
 ## Wrong guesses
 
 None found. Google's Go client and both Python ones needed no change to the gateway but TLS and one header.
+
+## Later details, as of cluster version 7
+
+All is closed unless it is listed, in `internal/rpc/wire/rights.go` for calls and `internal/app/node/pages/pages.go` for pages. `test/e2e/rights_test.go` asks
+a running cluster for all that it answers, and tries each as twelve callers, so it meets a new call without being told.
+`test/e2e/attacks_test.go` makes the attacks, and `test/e2e/webpages_linux_test.go` makes those of a web page at every port that the kernel lists for a node. `.ci/run fuzz` runs every fuzzer: of the greeting, the frames, every handler of both APIs and of the
+calls between nodes, the pages, the answers that a client reads, and the formats within them.

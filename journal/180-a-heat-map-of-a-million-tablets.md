@@ -38,3 +38,37 @@ With 300,000 real tablets on six servers, under `tern bench scale` on the same m
 - **That keys would make labels.** The fleet's all read `\x00\x00\x00\x00\x00…`. Binary keys are now in hex where room is short.
 - **That the browser test watched the hot range.** It waited for a split and a move, and the benchmark's first fill had already
   made some. It now waits for the hot range's own tablets.
+
+## Later details, as of cluster version 7
+
+`tern up` prints its address. Every master serves it, and it fetches nothing from anywhere else. It cannot change anything.
+With TLS the browser asks for a name and a password: give any name, and a token with `--admin '*'`, since it shows the keys
+and rows of every table. Any other token gets just **Rows** and **Plot**, for the tables that it may read.
+
+- **Overview** has the status, the progress of recoveries and repairs, rates, and the heat map. Times are measured inside the
+  servers, so a client sees the network on top.
+- **Top** is `tern top`.
+- **Nodes** lists servers, storage nodes and masters. A heading sorts.
+- **Tablets** goes through a table from any key. It shows each tablet's load, its files, and its *debt*: the bytes that are
+  due to be merged.
+- **Rows** reads a range or a prefix, 50 rows at a time, with the first 20 cells of each and 256 bytes of each value.
+- **Plot** takes a device's prefix, and charts up to 12 numeric columns for an hour, a day, a week, a month or a year, up to its newest reading, and names the others. The line is each
+  bucket's mean, and the band reaches from its minimum to its maximum. Binary numbers need their encoding and offset. After `tern up --demo`, the console opens here.
+- **Events** says why things happened.
+
+The address holds the whole view, so it can be sent to a colleague. The JSON under `/api/` is the page's own, and may change.
+
+With 1.2 million tablets on 1,000 nodes, a page of tablets took up to 0.7 s, one of rows 0.2 s, and the others under 40 ms.
+
+**The heat map.**
+
+Time runs to the right and keys run down. A stripe is a tablet, and its brightness is its load.
+A hot range shows as one bright block, which is then cut into dimmer stripes. Coloured by server, those stripes
+then take different colours as they move. Point at one for its keys, and click for its files.
+
+The map is exact up to 64 tablets a server and 192 in all. Beyond that a stripe may be many tablets, and is as bright as the
+busiest of a sample. The 32 busiest of each server are always in that sample, so one hot tablet among a million keeps a stripe of
+its own. Busy ranges get more than their share of the height. Tablets whose first 120 bytes are the same are drawn as one.
+
+The leader looks once a second, or every 3 s with 600 servers. It keeps the last 120 looks, and as many of every 15th and every
+240th; what happened between those is not in the longer views. Rates and heat begin afresh with a new leader: history is for Prometheus.

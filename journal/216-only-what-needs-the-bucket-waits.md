@@ -28,3 +28,46 @@ A gateway frees 128 places in about a quarter of a second, so some 500 such read
 
 ## Wrong guesses
 That the server's places were the only ones. The gateway's were found by following a read through it, after the first fix had passed its test.
+
+## Later details, as of cluster version 7
+
+Tern is tested with versitygw and SeaweedFS, and has not been tried with Amazon's S3.
+
+**When the bucket is slow or away.**
+
+This is for tables that are not tiered by age.
+
+| | while it is away |
+| --- | --- |
+| writes | Go on until a server's `--buffer-bytes` are full. Then they wait, and are refused and never applied. Memory and the log grow no further. |
+| reads, and writes that must read | Those that need only memtables and the cache go on. Others wait, or get an error that clients retry. |
+| look-ups, creating tables | Go on, since the catalog is on the storage nodes. |
+| recovery | Goes on. It always puts its files on the storage nodes, unless those refuse them. If an upload then takes 10 s, the storage nodes are tried again meanwhile, and the file that is finished first counts. Files on the storage nodes move to the bucket when they are next merged. |
+| flushes, moves, splits that must read, backups | Wait or fail. A server that is stopped is recovered from its log. |
+
+`tern status` says what the store answers. When it is back, everything resumes by itself. A slow store just paces the writers.
+
+No request fails while its bytes move, however slowly. A slow read, or an upload that has taken 10 s, is tried on another connection now and then, and the one that gets further goes on.
+One that stands still fails after 5 s. A large one, or a listing, may stand still for a minute if the store answers a probe meanwhile.
+An answer that is not the store's, such as a proxy's page with the status 200 or 404, is a failure too. So is a listing that is cut short, out of order or of another folder.
+
+If one server alone cannot use the bucket, it is fenced, and its tablets go to the others.
+
+Once a request has failed with no other succeeding meanwhile, requests fail at once and a probe looks for the store's return.
+That takes 5 to 7 s for a store that hangs. Meanwhile, and however slow the store is, at most 128 calls wait for it on each server, which leaves places for the rest;
+and at a gateway the waiting reads make way.
+And no tablet stands still for it: the last flush before a move, a merge or a drop of rows, usually under 2 MiB, goes to the storage nodes.
+A write does wait for an addition or an increment that needs the store, if that has the same row or, as another such, shares its call.
+
+A read that misses the cache costs a request for each level of index that it lacks, one after another. With a far store, give
+servers a cache that holds what is read often. The journal has figures.
+
+**Checks and garbage.**
+
+The store checks an MD5 of all that it is sent, and every read is checked as on a storage node. One that is slow or wrong is
+sent again, twice at most. `tern check` has the servers read every needed file through, **which downloads all of the data**, and
+names the keys that a damaged or missing file affects. Tern cannot mend such a file: put the object back, or copy a backup in. To restore a backup helps only if that does not share the file.
+
+The collector deletes files that nothing needs, and the parts of uploads that a crash left. That includes what a server
+uploads after it has been replaced. It lists the folder in every round, and rests nine times as long as a round took; raise
+`--collect-every` if listing costs money.

@@ -103,3 +103,9 @@ These results replace 280's in bench/results/epyc. The comparison with HBase sti
 
 - That 307's changes would show in the headline. One run in three held, as before, and the worst wait is longer. So few runs cannot tell better from worse.
 - That 1,400,000 a second leaves the disk enough room.
+
+## Later details, as of cluster version 7
+
+`tern bench hot-range` and `tern bench overload` (workload.md) show all this under load. With 12 EPYC cores for the nodes, 300,000 writes a second
+into one tablet split it within 1.3 s and were spread in 3.5 s, or in 6.6 s with rising IDs; no write waited over 55 ms. With compaction held to a tenth, no read
+touched over 16 files. The journal has the runs.

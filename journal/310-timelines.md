@@ -62,3 +62,9 @@ An independent tester then found these:
 - We let a node with an empty folder vote like any other, against our own rule. One new disk carried its failure domain for a master that was old.
 - A client that asked the other nodes still followed the copy if its own master was silent for half a second, or had restarted too. It now takes a new timeline only from the addresses
   that it was given, unless they have all been silent for 20 s.
+
+## Later details, as of cluster version 7
+
+Every connection between nodes, and from a native client, names its timeline, and a node answers only its own. So another cluster gets no calls by taking over an address.
+A copy of this cluster has the same past, so a client moves to a later timeline only when the addresses that it was given say so.
+A server that is late to hear of a timeline also answers that one's clients, once its own storage nodes, in half of the failure domains, say that it directly follows the server's.

@@ -36,3 +36,19 @@ for ever. A member that is left out of a quorum for 3 s now starts again, and ca
 If the good master starts just as the other two elect each other, it answers with a commit index beyond the leader's log, and Raft panics in the leader. We wrote that a restart
 cures that. It did not: the two kept their later term, and took turns to lead and panic before any storage node could refuse them (1 run in 6 of a second power cut). A start that was never
 confirmed is now rolled back at the next, if its log holds only proposals and votes. The panic itself remains, since etcd lets nobody filter Raft's messages. (That was wrong too: [391](391-masters-that-crash-each-other.md).)
+
+## Later details, as of cluster version 7
+
+The records may lack last revisions that no storage node had seen. Clients, servers and masters that saw them go on without them, if storage nodes ran through the restart in most failure domains,
+and the others are in one domain or have all agreed from their own folders. Otherwise they take the cluster for a copy.
+
+**A master that returns.**
+
+A master that returns while the others have a quorum keeps its data and its vote, if its log is as their leader left it. Otherwise it copies their data, and has no vote until it has.
+
+With three masters, the two that are old or behind undo their start and wait for the third. When that one starts, all three serve
+(`accidents.TestMasterOldAndMasterBehind`).
+A master that starts without a quorum of others takes a Raft term from its clock, so that old folders use no term again.
+It also commits a key for that start. A running master that has come as far and lacks the key has other records. The two refuse each other, and if that is so for most masters, it starts again and catches up.
+Only a refusal undoes a start. A master that is stopped during the vote goes on from all that its log has.
+A master that hung while the others undid their start notices within 5 s of waking, or 20 s if it has run all along, and catches up from them.

@@ -32,3 +32,26 @@ servers gave up their logs and were fenced within 31 ms of that, and the table w
 ## Wrong guesses
 That counting the log twice would do as the node's rule. A flush that is under way has already spent the second count, so on paper ordinary writes near a full disk would have been refused
 by their own flush. The node now keeps an estimate of how much of its log has been flushed.
+
+## Later details, as of cluster version 7
+
+A node keeps an eighth of its room in reserve, and at most 16 GiB. It keeps more if it could not otherwise rewrite its largest file. It counts its logs twice, since they must be flushed
+before they can be deleted. When no volume has two nodes with room, **the cluster is full**:
+
+- Writes, deletes among them, are refused with "the cluster's storage nodes are full". Nothing of them is applied.
+- Reads, recovery, splits, and creating or dropping tables go on.
+- Servers flush their logs, which may itself make room for a while.
+- Drop a table or a range of rows. Files that were shared with other rows are rewritten, a few at a time, if a fifth
+  or more is dead. Writes resume by themselves.
+
+Before that, a write that is larger than the room left is refused with "the cluster's storage nodes have room for a write of about N bytes".
+It needs twice its size, for the log and for the file. Nothing of it is applied, and smaller writes go on.
+While the room is limited in this way, which begins at about 1 GiB, a write takes as much log as it would uncompressed, since its file might.
+
+Several servers can still let in large writes at the same moment which do not all fit. A storage node takes no more log than it could flush.
+A server whose record is refused for 5 s ends its log, logs "joining the cluster again", and its tablets are recovered. Its clients wait for those
+seconds, and the outcome of its writes in flight is unknown. No acknowledged write is lost, and nothing needs a restart.
+
+The reserve is safe from clients but not from other programs. If one of those takes a disk's last byte on all nodes,
+reads still go on and new writes are refused, but writes in flight hang, and nothing can be dropped or recovered until
+you free some room (B529). Reads of the rows of those writes then wait too (B353), and those of a tablet that is being moved take a second longer. Give storage nodes a file system of their own.

@@ -50,3 +50,10 @@ clients before the member is ready. A new version of etcd should be read for mor
 - The first forged heartbeat in the test did no harm even to the old code: it lacked etcd's two version headers. The test now first sends
   a harmless copy as a node, and requires that it is accepted.
 - That `Sec-Fetch-Site` marks every request from another site. It cannot be relied on for WebSockets or plain HTTP, so `Origin` is checked too.
+
+## Later details, as of cluster version 7
+
+Tern keeps little in etcd. Each master drops the history after five minutes or 128 MiB, defragments a database of over 512 MiB that is mostly free, and
+disarms etcd's `NOSPACE` alarm. If it cannot, its log says why: to defragment, its disk needs room for a copy of the live data. Otherwise look for a node that
+restarts all the time, or for logs that are not being trimmed. An outside etcd is yours to compact, defragment and disarm.
+Nodes use an address that it advertises only if that leads to the same etcd cluster, with this cluster's records.

@@ -55,3 +55,25 @@ ended in 58 slices each time, after 1.0 to 3.0 rewrites.
 - That depth could follow the policy. A tablet that loses its age rule would have gone from 8 to 60 deep, and taken no writes until all of it was rewritten. This was found by reading.
 - That a wrong guess about keys costs nothing. Rows that are overwritten in key order look like keys that begin with the time, and were rewritten 0.58 times in place of 0.15.
   Such slices no longer count if another time has the same keys.
+
+## Later details, as of cluster version 7
+
+They make slices overlap, so up to 15 may lie over one row. Bloom filters excuse most from a point read.
+- The catalog has the range of times in each slice's keys. A scan or a point read passes over the other slices without reading even their footers.
+- A tablet has 60 to 80 slices. Its catalog row is then stored compressed, in about 6 KB.
+
+`tern bench history` (workload.md) measures this on a cluster. Over 400 days each byte was rewritten 3.0 times, the worst day compacted
+8 days' ingest, and the files took at most 1.07 times the live data (the runs, the alternatives).
+
+Old windows can be moved to a bucket.
+
+Windows cost something too. A scan of a long time touches one file for each window: all 60 for the whole history, where the tiered policy has 11.
+That matters if the age limit is short beside what dashboards read. And if cells often arrive over a month late, or wrong clocks put
+wild times in the keys of most windows, a read could no longer pass over old windows. The tablet then merges them, and costs about what a tiered one does.
+A compaction that has cut such a tablet into windows throws them away, and writes one slice instead.
+
+**An import** of old data, in any order, ends in the same windows. Flushes that span several windows are merged while the import runs, and cut into windows
+when it pauses: after 30 s if they are a third of the tablet, after 100 minutes if a tenth, and after a week at the latest. A flush shorter than
+a quarter of a window is not cut, so a slice may reach that far into the next. Cells that add under a sixteenth to a closed window stay in a second slice.
+The cells need their own timestamps, and the table its age limit, when they are imported. Otherwise, as for a table from an earlier version, the old slices stay as they are
+until they expire. `tern compact` cuts them into windows at once.

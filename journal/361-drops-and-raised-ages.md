@@ -27,3 +27,10 @@ the old cutoff stay in the old era, which keeps their expired cells dead, and ar
 - That the pass which keeps only deletes could ask for the lowest possible timestamps. Blocks with deletes are marked with that very value, and were skipped. The model test found it at once.
 - That a new format byte in the catalog would keep such rows from earlier versions. Rows also travel in calls, without that byte, and an old server that was handed one
   would have written it back without its drops. This was found by reading. The contents now differ in their CBOR type.
+
+## Later details, as of cluster version 7
+
+If an age is raised by much, the old windows stay as they are, and new ones are wider. Slices from before a first age limit do not count as recent, so that limit holds no writer back.
+
+`tern compact` waits for the merge that is running at a tablet, and goes ahead of the next. If a change of rules or a drop spoils its result, it begins again.
+The tablet has no other merge until it ends. So one that is flushed often meanwhile gets deep, and its writers are pushed back.

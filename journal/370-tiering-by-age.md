@@ -48,3 +48,20 @@ rest is the watermark's lag and the pause between passes, which are seconds, and
 ## Not done
 One cell with a timestamp far in the future keeps its whole window on the storage nodes. Cutting it out would be easy, but a crowd of such small slices is
 merged with the windows again, and we found no simple rule by which that comes to rest.
+
+## Later details, as of cluster version 7
+
+Flushes and compactions write to the storage nodes. A window moves once it has been closed and its newest cell is older than `--tier-after`.
+So the storage nodes hold that age and up to one window more: about 7 days in the example. A lag of expiry does not add to that.
+
+1. The tablet's server copies the window's slice to an object of its own. It checks each block, and leaves out deleted ranges and expired cells.
+2. It downloads the whole object, and checks its name, length and checksum.
+3. It commits the object to the catalog in place of the slice.
+4. The collector deletes the file on the storage nodes, once no tablet, backup or running read needs it.
+
+After a failure or a crash before step 3, the collector deletes the object, and the server tries again. A server moves one slice at a time.
+When a window expires, its object is deleted unread. A server with 2,000 tablets moved 80 windows of 10 KB a second to a bucket on the same, busy machine
+(`BenchmarkTieringOfAFullServer`, one run). The customer's server closes 2,000 in 5.3 days.
+
+In 400 days of `tern bench history` with tiering, each byte was rewritten 3.1 times, the worst day compacted 8.1 days' ingest,
+the files took at most 1.097 times the live data, and a scan of the last day touched at most 8 files.

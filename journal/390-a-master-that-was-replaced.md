@@ -37,3 +37,19 @@ servers in it. A client with no timeline then followed their addresses, and a co
 ## What is left
 
 Records with no volume yet have nobody to ask. A master that hung before the first three storage nodes had joined still says that there are no tables.
+
+## Later details, as of cluster version 7
+
+A master may hang, be replaced by a copy of its disk or by a recovery, and then wake. The nodes that have moved on do not obey it, and it must not answer clients from its old records.
+So before a master or a server answers from the records, it asks the storage nodes whether they are still in its timeline. Nodes in half of the failure
+domains must say so, and five domains are always enough. Otherwise the client gets a retryable error that says `must vouch`.
+
+The same error appears while most storage nodes are down. These commands then still work: `tern status`, which says that it may be out of date, `check`, `drain`,
+`forget-store`, `forget-disk`, `accept-loss`, `remove-master` of a master that is down, `confirm-recovery` and `confirm-time`.
+
+A node on a copy of its folder neither vouches nor serves, and its `/healthz` fails, until it has caught up: others have vouched for the masters, or it has seen a timeline confirmed,
+or for 15 s a node has run in every domain that has not been given up. A new folder that has not caught up itself does not count.
+
+If it is one of several masters, the others refuse it once they have met its copy.
+Stop such a master when you find it. **A storage node that hung with it goes on following it,** and has then seen records that the real masters lack. It stays out
+of their cluster, and they delete nothing meanwhile. If it has seen a stamp that they lack, and has not reached them before they next restart, it refuses that restart. Stop that node, move its folder aside, and start it again. Do not use `--accept-loss` for this.

@@ -49,3 +49,27 @@ To lose nothing in a power cut too, every log roll would have to wait for three 
   folder's last change. Among those that do, most failure domains decide. The same rule lets a better folder undo a recovery, for which we had had a rule of its own.
   `accidents.TestRecoveryPassesOverTheCopyOfAReplacedMaster`
 - That a folder's age is its revision. Each refused start raises that, and so does a restore that stops halfway. We take the last change to a key that matters, and note it before a restore begins.
+
+## Later details, as of cluster version 7
+
+Three storage nodes save a copy of the masters' records after each change, usually within a quarter of a second, even if the masters have died meanwhile. The master takes the latest copy that
+continues its folder, so even last month's folder brings back every table, backup, token and acknowledged write. `tern status` says whose copy it took, and how late that is.
+
+- **What neither the folder nor the copy knows of is lost.** Even if the storage nodes lost power together with the masters, that is normally nothing that was acknowledged. The master finds a log's later segments
+  on the storage nodes. Copies in two failure domains must have a command's change, a change to the catalog's own tablets, or a new server's log, before it is acknowledged, and no file is deleted that they still name.
+  Other nodes save a copy if the three are down, failing or slow. If none can, the change waits, or fails with an unknown outcome. The exception is the commands that work while most storage nodes are down, at such a time.
+  While two of the three cannot save a copy no file is deleted, so the disks fill, and `tern status` says why. Nodes that are declared lost are not waited for.
+  If a later segment that had acknowledged writes is damaged from its start in all copies, its log is in doubt until `tern accept-loss`.
+  No log is sealed while two members of a volume are away and not yet declared lost, since they may have its last segment. `tern check` lists any file that is missing.
+- **Have all storage nodes running.** Most failure domains must vote, as after any restart, and so must two of the three nodes with the copy. If a voter has seen a later change than any copy has, all nodes must vote, or be given up. The master
+  then waits until no vote has come for 3 s. If you give those three up with `tern forget-store`, it has only its folder, and `tern status` says so.
+  Should they return before `tern confirm-recovery`, stop the master, and begin again from the same old records. What was written in between is then lost.
+  A node that was off refuses the result if it knows of a later change, and you must then give the command again.
+- **Where histories differ, your folder decides.** A copy that lacks something which the folder has is not used, and what only that copy knows of is lost. A last change that was never acknowledged, and that the other masters went on without, does not count. If two copies continue
+  the folder in different ways, as when a node has followed a master that was replaced, the master takes the one that most failure domains have followed.
+- **Tokens are revoked** if the records are old and fewer than two of those three nodes have voted, or only two have and another node has a later stamp than their copy, since a revocation may have been lost. `tern status` says so. Make new ones with `--certs`.
+- Until `tern confirm-recovery`, each node keeps its last copy from before every attempt, as `records.json.gz.generation-N`, and offers that too.
+- Native clients that were connected to the lost timeline must connect again.
+
+With a bucket, the copy also has the cluster's latest mark. If there is no copy, or all machines lost power just as the masters left a mark, the master
+refuses the bucket, as it would in a copy of the cluster. Delete the object that the message names.

@@ -83,3 +83,16 @@ These three were found while the invariants were written down, before any test h
 The simulation has a planted bug for each of these, and for reads or writes that go on too long.
 
 A fourth came out later: that the master repeats every move. A large new table had the catalog spread only once, so an abandoned handover left it on one server. That is now repeated too.
+
+## Later details, as of cluster version 7
+
+A tablet is flushed while it serves, paused for one last small flush and one catalog write, and opened by its new server with nothing to
+replay. A client that is refused asks the old server, which names the new one as soon as that serves. So it waits the move out, and no master can prolong it. Small tablets go together, up to 32 from a server at a time, so doubling the
+servers takes seconds even if each has thousands.
+
+**SIGTERM** makes a server hand over all its tablets in this way, tell late callers so for half a second, and exit. It ends
+each connection with a goodbye, so a write that is on its way is refused, and its client sends it to the new owner. Two
+kinds of caller can still get an error: one connected to that server's own Bigtable address, which goes with it, and one
+whose first write for half a second gets no goodbye, and has an unknown outcome. That takes a lost packet, a call that this server
+tunnels, or, without TLS, a connection that it had yet to accept. If the master takes nothing
+for 20 s, or no master has asked after it for 4 s, the server exits anyway, and the rest is recovered from its log.

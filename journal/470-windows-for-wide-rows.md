@@ -44,3 +44,13 @@ version limits that come and go, imports, drops, splits and merges, and compacti
 
 ## Not done
 These windows stay out of the bucket, since a read of the newest cell would need them all. That read could stop at the first window if a filter could end a column early.
+
+## Later details, as of cluster version 7
+
+In a simulation of the customer's tablet with such rows, each cell was rewritten 2.9 times and the files took at most 1.02 times the live data.
+Under the tiered policy it was 7.2 times and 1.17 (the figures). A version limit keeps the tiered policy, even one that no
+column reaches, since only a merge finds the versions that it has pushed out.
+
+A read passes over the other windows if it has a filter on timestamps, or a range of columns and the qualifiers begin with the time. Any other read of the row
+needs all 60 windows, even if it wants only the newest cell. With all blocks in the cache that took 1.1 times as long as under the tiered policy for a reading every 20 s,
+and 1.9 times for one an hour. Without, it makes a request for each window. So give such reads a time. For the same reason these windows are never moved to a bucket.

@@ -39,3 +39,26 @@ The peak has little to spare. It counts a window twice from its upload until the
 
 ## Wrong guesses
 - That only scans which name no time were affected. The first two name one, and falling times are the usual way to read the newest rows first in Bigtable.
+
+## Later details, as of cluster version 7
+
+A scan of a time within `--tier-after` reads nothing from the bucket, not even a footer. The catalog has each slice's range of times, so that holds after a restart too.
+
+| the scan | reads the bucket |
+| --- | --- |
+| One device, from `truck-7#FROM` to `truck-7#UNTIL` | no |
+| One device, from `truck-7#FROM` to the end of its prefix. If the time falls, from its prefix to `truck-7#FROM`. | no |
+| The same up to the next device's key, if devices are consecutive binary numbers of one length | no |
+| Any rows, with a filter on timestamps, unless that is inside a condition or follows a limit on a row's cells | no |
+| One device's prefix, newest rows first, with a limit | only if the storage nodes do not have more of its rows than the limit, as for a device that has fallen silent |
+| Keys that begin with the time: from a day ago with no end, or newest rows first with a limit | no, with the same condition on the limit |
+| From `truck-7#FROM` with no end, or to `truck-8#` | yes. The range can hold the old rows of other devices, such as `truck-70`. End it at the end of the prefix, or add a filter on timestamps. |
+| Several devices in one range, with no filter on timestamps | yes, even if it is reversed and has a limit |
+| One device's prefix with no limit, or with a regular expression for the times in its keys | yes, even if the client stops reading early |
+
+To keep this true, these slices stay on the storage nodes:
+
+- One with a timestamp in the future, until that is old too. A device whose clock is a year ahead keeps its tablet's windows there for a year.
+- One with a time in its keys that is still recent, though the timestamps are old. That is judged by comparing it with the recent slices, and can be missed at the edge of `--tier-after`.
+- One with deletes of single rows or cells, until those were written `--tier-after` ago, and no older slice has a recent timestamp.
+- One with too few rows, about 16, to show where the time is in its keys.

@@ -75,3 +75,26 @@ Four kept their checks, and changed their steps.
 - `wal.TestLargeRecord` looks in all segments, since a node that is slow with the record now makes the log roll. It also requires the record to be whole.
 - In `wal`, the silent fourth node is given a volume that takes no files, and the test waits until the log names it.
 - In that fixture, an etcd that is down stays so for the nodes until their power is cut. A holder that was asked to tell it just before could still do so, which failed `wal.TestALongerTailThatTurnsUpLateIsKeptAndReported` once.
+
+## Later details, as of cluster version 7
+
+A third copy that is lost, or has owed an answer for 20 ms, is not waited for. Where the first two copies usually take over 5 ms, the 5 ms grow by twice the excess, up to 25, and the 20 in proportion. Only calls that write to etcd are paced: one in 1.5 ms for each storage node of the cluster, and at least one in 250 ms.
+Storage nodes and masters sync a note, answer, and tell etcd within a second. A storage node that restarts does that before it registers.
+etcd may be on the two holders' disks, and go back with one. So a storage node keeps the note for 30 s more, and then tells etcd again.
+
+If the named nodes are enough even without the third copy's whole domain, no record goes without a witness, and only they are asked, since etcd may be on the holders' disks. That is so with four domains, or with three that each have two nodes.
+Otherwise a record that has waited for 250 ms is acknowledged on two copies, as are those of the next second or so.
+So the seal of such a segment waits for the own disk of a holder that is on an unconfirmed folder, unless each other holder has kept running or has a final mark.
+
+**A node that is down is left out.** Once it has failed the log for 2 s, or its lease has ended, the log rolls to another volume. If none has three healthy nodes, the new segment has two holders.
+Its record says so, and no seal then believes one while the other is away.
+In case one comes back without its disk, the segment also names witnesses outside the absent node's domain, if there are any. A record waits for the soonest, for up to 250 ms, and such a seal hears them all.
+It also waits for that holder's own disk, until the new folder is confirmed. A log rolls if a named witness is down or drained, has damaged notes or another disk, or more could be named.
+
+**More than two nodes remember each segment's beginning,** so that some object to masters who have lost it. If the third holder is left out, or takes 50 ms longer than the second, witnesses do so in its place before the roll is complete.
+If too few have within 250 ms, other nodes outside the third's domain are asked, directly and through the holders (`store.pass-on`). The log goes on without them only if too few hold their leases,
+or they have owed an answer for 5 s and neither holder gets a probe of their disks through. Otherwise a writer that hears from too few in 15 s ends its log, and its tablets are recovered.
+
+A seal that goes on without one holder's disk, and finds another restarted, fences the `Witnesses` outside the first one's domain, and most masters if `Masters` is set, and records their notes.
+It waits for a named witness until `tern forget-store`, or `tern forget-disk` if that has come back on another folder than `WitnessFolders` has. A witness on an unconfirmed folder is named only if the others are too few and no holder is on one, and is believed on that folder.
+One that only holds its lease, or has restarted and cannot read its notes, has not been heard. If a record names none and lacks `OnlyNamed`, it asks all nodes there that are not lost.

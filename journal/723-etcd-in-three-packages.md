@@ -19,3 +19,13 @@ The first. `embedded/internals.go` has the tricks: Raft's paths, the log line th
 ## Wrong guesses
 
 That `Recover` belongs in `offline`. It starts a member, so it stays in `embedded`.
+
+## Later details, as of cluster version 7
+
+| package in `meta` | part |
+| --- | --- |
+| `registry` | the records themselves |
+| `timeline` | the rules of the vote, without I/O |
+| `continuity` | each node's checks, votes and stamps |
+| `snapshot` | the copy of the records on three storage nodes, and recovery from it |
+| `etcd/embedded` | a master's member of etcd. All that rests on etcd's internals is in `internals.go`. |

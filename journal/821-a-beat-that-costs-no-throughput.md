@@ -35,3 +35,18 @@ These are from the runs of [820](820-one-journal-on-each-storage-node.md), on 12
 
 That bytes measure throughput. A longer beat makes the client merge more rows into each call, which then take fewer bytes, so the log took the beat for harmful.
 Counting cells took the storage nodes from 0.90 to 0.54 cores at 20,000 single rows a second, in one run each.
+
+## Later details, as of cluster version 7
+
+A log with several callers sends at most once in each *beat*: up to 3 ms for single rows, and 12 ms for batches, unless 256 KiB are waiting. Beats are aligned to the time of day, so many logs' records reach a node together.
+About once a second the log tries a longer or a shorter beat, and it keeps the longest that costs no throughput. A lone writer and the catalog never wait for a beat.
+
+| log | its segments go to | nodes sync |
+| --- | --- | --- |
+| *hot*: over 64 MiB a minute, until it falls to half that. Also the catalog's | any volume, so that many disks share a replay | the segment |
+| *quiet* | with ten servers or more, the volume of the server's relay group, which changes every ten minutes | their journal |
+
+A log that is in use rolls when its row or its group's volume changes. A group's logs also name the same witnesses.
+
+A relay may bring a quiet segment's records (`store.carry`), each with its offset. A node takes one only at the end of its copy, while the writer's stream is open, and then answers only the relay.
+The writer's next message on that stream says what offset it goes on from. The node passes over bytes that it already has.

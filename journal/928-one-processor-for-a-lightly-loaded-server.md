@@ -56,3 +56,9 @@ These ran in turn on a quiet machine of 32 cores, before relays carried records.
 ## Wrong guess
 
 That the log's writer and the storage node had wake-ups to spare. Most of the waste was spread over every hand-over in the server.
+
+## Later details, as of cluster version 7
+
+Within its memory limit, a server that would collect more often than every 10 s lets up to 768 MiB of garbage gather first, unless `GOGC` is set.
+On Linux, in a cluster of 32 servers or more, one that uses under 0.3 of a core runs on one thread at a time until work waits, unless `GOMAXPROCS` is set.
+On Linux 6.12 and later, servers and storage nodes ask the kernel for short time slices (`sched_setattr`). That needs no privilege, and gives them no more of the cores.

@@ -46,3 +46,44 @@ Within that design:
 - Two of eight planted bugs went unseen at first. A client outran a small ticket by trying again, and another server uploaded the collected file afresh. Both tests were sharpened.
 
 [A second reader](983-the-check-of-the-offsite-copy.md) then found seven more faults.
+
+## Later details, as of cluster version 7
+
+A new cluster leaves a **pin** in the old copy, and another for each copy of its own that needs the first. It writes nothing else there. An old cluster that wakes goes on with its copy, keeps what the pin needs, and shows it in its status.
+After a drill against a live cluster, run `release` on the new cluster, or delete that and run `tern offsite unpin PIN` on the live one.
+If the new cluster has begun a copy, both may be refused until you delete that copy's folder.
+
+**If the bucket loses or damages an object.**
+
+The cluster finds that out, logs it as an event, and sends the object again before it takes another point. An earlier point stays broken if only it needed the object.
+
+| when | each server |
+| --- | --- |
+| every point | sees that 32 of its objects, chosen at random, are there and not cut short. After the first `sync` or collection, it also does so for those that are new to it, such as the files of a tablet that has moved. |
+| each collection | does so for all of them, and begins to read them through, those first that have waited longest: 256 MiB at once, and then 256 KiB a second. |
+| `tern offsite sync` | reads them all through, at full speed, before the command returns. **That downloads as much as the tables hold.** To know only that a point has been taken, see its time in `tern offsite status`. |
+
+Files that a restored table has yet to fetch are read too. While they cannot be, `sync` fails, though points are still taken.
+
+**Audits.**
+
+A server does not trust its memory of what it has uploaded. Before each part it reads the last byte of a sample of the objects that the part could name (`shipper.auditor`).
+`sync` and the collector ask for an **audit**, which does so for all of them, and reads them through. Routine points go on meanwhile.
+The collector does not wait for the reading, whose rate is then bounded. `sync` does, at full speed. A file that is uploaded meanwhile counts as read.
+Each part says which audit preceded it, and the caller waits for a point whose parts all follow its own. What is missing or damaged is sent again, or no longer named.
+
+**Files of other copies.**
+
+A restored table's rows name the files of its source until they have been fetched, and a point may too, if the source is in the same folder or in one that the cluster was founded from.
+In each round the leader reads that source's pin. If it is in another folder, the leader also sees that a **claim** stands beside it, with this copy's URL.
+Any other source, or one whose pin has gone, is barred, and its tablets are shipped once they have been fetched.
+
+A pin is deleted only by `offsite.Folder.Unpin`, which first reads the points of every copy that has a claim. So a need outlives the cluster's records, and the cluster.
+
+**A restore.**
+
+The leader pins the point, and gives it a read-only volume (`registry.Source`). It creates each row with that volume in its files' names, and with a sealed writer
+that stands for its part's log (`ids.ImportedLog`). `assign` and `replay` then treat it as a dead server's tablet. During the replay its horizon stands still where it was when the round began.
+Afterwards `maintenance` copies its slices to the cluster, newest first.
+
+A founding also takes over the point's record of the time, with no machine to vouch for the time since.

@@ -28,3 +28,17 @@ Once, outside CI, Helm 4.2.0 installed the chart with and without zones on a bar
 - The dashboard's check first ran the main job through the Bigtable API. At a load average of 280 it failed once, with "the gateway is catching up after a pause".
   A gateway that has stood still answers `UNAVAILABLE` by design, and `tern bench` does not repeat such a call. The check now runs the native job, and makes Bigtable reads of its own.
 - One call does not make a rate. A counter with labels first appears at 1, so Prometheus sees no rise. The dashboard likewise misses the first error of each kind.
+
+## Later details, as of cluster version 7
+
+`.ci/run install` runs these checks outside the checkout, for the machine's own architecture. The arm64 program has been built, and never run.
+A machine without root, namespaces or overlays builds the packages and lints the chart, and reports the rest as skipped.
+
+| way | CI | not tried |
+| --- | --- | --- |
+| package | installs it, sets up three hosts by the manual, starts the unit's command as its user, and runs the main job | A running systemd: the units only pass `systemd-analyze verify`. Ubuntu. |
+| `go install` | fetches the commit from a local git URL, and runs the main job | A public URL |
+| tutorial | runs its five commands, and opens its link in Chromium | A machine that lacks mosquitto beforehand |
+| image | builds it on `scratch` with buildah, and runs the main job in it, in a chroot | Docker, and the distroless base |
+| archive and dashboard | unpacks it, and has Prometheus answer every query from a cluster under load | Grafana itself |
+| chart | see Kubernetes | Kubernetes itself |

@@ -31,6 +31,7 @@ func main() {
 	listen := flag.String("listen", "", "the address to answer on (default: all)")
 	dir := flag.String("dir", "", "a folder on the storage nodes' disk (default: time no syncs)")
 	network := flag.String("network", "", "the name of the process that carries this machine's traffic, if one does")
+	fan := flag.Bool("fan", false, "also time round trips to all hosts at once, 50 a second; for one machine that has little else to do")
 	result := flag.String("result", "", "a file whose last line is the result of tern bench scale")
 	flag.Parse()
 	out := json.NewEncoder(os.Stdout)
@@ -40,6 +41,9 @@ func main() {
 	}
 	var t trials
 	t.start(*listen, *dir, flag.Args())
+	if *fan {
+		go t.fan(flag.Args(), time.Second/50)
+	}
 	last := readCounters(*network)
 	for range time.Tick(time.Second) {
 		now := readCounters(*network)

@@ -28,6 +28,7 @@ type spread struct {
 	P50   float64 `json:"p50"`
 	P99   float64 `json:"p99"`
 	P999  float64 `json:"p999"`
+	P9995 float64 `json:"p9995"`
 	Worst float64 `json:"worst"`
 }
 
@@ -100,7 +101,7 @@ func summarize(seconds []second, began time.Time, length float64) summary {
 		at := func(share float64) float64 {
 			return float64(times[int(math.Ceil(share*float64(len(times))))-1]) / 1000
 		}
-		sum.Trials[kind] = spread{len(times), at(0.5), at(0.99), at(0.999), at(1)}
+		sum.Trials[kind] = spread{len(times), at(0.5), at(0.99), at(0.999), at(0.9995), at(1)}
 	}
 	for _, took := range micros[stall] {
 		if took >= longStall.Microseconds() {

@@ -20,7 +20,7 @@ func TestAPhaseCountsOnlyItsOwnSeconds(t *testing.T) {
 	}, began, 2)
 	want := summary{
 		Cores: map[string]float64{"server": 6}, LargestGiB: map[string]float64{}, TCPPerS: map[string]float64{},
-		Trials: map[string]spread{stall: {4, 2, 40, 40, 40}}, StalledPercent: 1,
+		Trials: map[string]spread{stall: {4, 2, 40, 40, 40, 40}}, StalledPercent: 1,
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)

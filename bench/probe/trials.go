@@ -8,13 +8,15 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // The kinds of trial.
 const (
 	roundTrip = "round_trip"
-	fetch     = "fetch" // A round trip whose answer is as large as a day's scan.
+	fetch     = "fetch"   // A round trip whose answer is as large as a day's scan.
+	fanOut    = "fan_out" // The slowest of a round trip to each host at once. A wide batch waits for two of those.
 	diskSync  = "sync"
 	stall     = "stall" // How far a short sleep overran.
 )
@@ -85,13 +87,40 @@ func (t *trials) call(kind, host string, size uint32, every time.Duration) {
 		for err == nil {
 			time.Sleep(rand.N(2 * every))
 			began := time.Now()
-			_ = conn.SetDeadline(began.Add(patience))
-			_ = binary.Write(conn, binary.BigEndian, size) // The read fails too.
-			if _, err = io.ReadFull(conn, reply); err == nil {
+			if err = exchange(conn, reply); err == nil {
 				t.add(kind, time.Since(began))
 			}
 		}
 		_ = conn.Close()
+	}
+}
+
+func exchange(conn net.Conn, reply []byte) error {
+	_ = conn.SetDeadline(time.Now().Add(patience))
+	_ = binary.Write(conn, binary.BigEndian, uint32(len(reply))) // The read fails too.
+	_, err := io.ReadFull(conn, reply)
+	return err
+}
+
+// fan keeps a schedule, as writers do, so a stall counts for each trial that falls due during it. It ends when a host fails.
+func (t *trials) fan(hosts []string, every time.Duration) {
+	conns := make([]net.Conn, len(hosts))
+	for i, host := range hosts {
+		for ; conns[i] == nil; time.Sleep(every) {
+			conns[i], _ = net.DialTimeout("tcp", net.JoinHostPort(host, port), patience) // It may have yet to start.
+		}
+	}
+	var failed atomic.Bool
+	for due := time.Now(); !failed.Load(); {
+		time.Sleep(time.Until(due))
+		var all sync.WaitGroup
+		for _, conn := range conns {
+			all.Go(func() { failed.CompareAndSwap(false, exchange(conn, make([]byte, smallBytes)) != nil) })
+		}
+		all.Wait()
+		for now := time.Now(); due.Before(now) && !failed.Load(); due = due.Add(every) {
+			t.add(fanOut, now.Sub(due))
+		}
 	}
 }
 

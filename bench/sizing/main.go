@@ -46,13 +46,12 @@ func table(bytes, rows, scans float64) string {
 	line("a server: tablets, with all their footers", space, func(c cluster) float64 {
 		return c.tablets / c.servers * (idleTabletBytes + slices*footerBytes)
 	})
-	line("a server: every top index", space, func(c cluster) float64 { return c.bytes / c.servers * topIndexShare })
+	line("a server: every top index", space, cluster.topIndexes)
 	line("a server: every other index and filter (never held)", space, func(c cluster) float64 {
 		return c.bytes / c.servers * (blockIndexShare + filterShare)
 	})
-	line("a server: the last day of every device, with indexes", space, func(c cluster) float64 {
-		return c.rows / c.servers * 86400 * bytesPerRow * (1 + blockIndexShare)
-	})
+	line("a server: the last day of every device, with indexes", space, cluster.lastDay)
+	line("a server: memory, for a cache that holds that and the top indexes", space, cluster.warmMemory)
 	line("a storage node: syncs a second", count, func(c cluster) float64 { return c.syncs / c.stores })
 	line("a storage node: files written a second", space, func(c cluster) float64 { return c.rows * bytesPerRow * (1 + rewrites) * copies / c.stores })
 	line("hours to rebuild a storage node", short, func(cluster) float64 { return repairSeconds(bytesPerStore, repairRate) / 3600 })

@@ -17,7 +17,7 @@ const (
 // than in runs of 30 s. It is the least of three pairs of runs, of 30 and 60 servers: see journal/1022.
 const cpuSettling = 3620e-6
 
-// Unit sizes: docs/operating/sizing.md says where each is from.
+// Unit sizes: README.md says where each is from.
 const (
 	bytesPerRow      = 16.4
 	rewrites         = 3.0
@@ -38,7 +38,9 @@ const (
 	repairRate      = 64 << 20
 	lostAfter       = 300.0
 	groupServers    = 30
-	beatsPerSecond  = 50
+	beatsPerSecond  = 100
+	bufferBytes     = 1 << 30
+	memoryPerBudget = 3 // By default a server's buffer and cache have a third of its memory.
 )
 
 // Chosen, or assumed.
@@ -61,10 +63,10 @@ func (t traffic) cores() float64 {
 }
 
 // batched fills in what unsorted batches take on their way through relays. It takes the worst case, of so many clients that no two batches share a call.
-func (t traffic) batched(rowsEach float64) traffic {
+func (t traffic) batched(rowsEach, beats float64) traffic {
 	met := func(places float64) float64 { return t.rows / rowsEach * places * (1 - math.Pow(1-1/places, rowsEach)) }
 	busyBeats := func(places float64) float64 {
-		return places * beatsPerSecond * (1 - math.Exp(-met(places)/places/beatsPerSecond))
+		return places * beats * (1 - math.Exp(-met(places)/places/beats))
 	}
 	groups := math.Ceil(t.servers / groupServers)
 	t.shares, t.relayCalls, t.deliveries, t.syncs = met(t.servers), met(groups), busyBeats(t.servers), copies*busyBeats(groups)
@@ -84,7 +86,19 @@ type cluster struct {
 func size(bytes, rows, scans float64) cluster {
 	tablets, stores := math.Ceil(bytes/tabletBytes), math.Round(copies*bytes/bytesPerStore)
 	t := traffic{servers: math.Ceil(tablets / tabletsPerServer), tablets: tablets, rows: rows, scans: scans}
-	return cluster{t.batched(batchRows), bytes, stores, math.Ceil(stores * volumesPerStore / copies)}
+	return cluster{t.batched(batchRows, beatsPerSecond), bytes, stores, math.Ceil(stores * volumesPerStore / copies)}
+}
+
+// topIndexes is the bytes of one server's, as is lastDay.
+func (c cluster) topIndexes() float64 { return c.bytes / c.servers * topIndexShare }
+
+func (c cluster) lastDay() float64 {
+	return c.rows / c.servers * 86400 * bytesPerRow * (1 + blockIndexShare)
+}
+
+// warmMemory is the least with which a server's default cache holds both.
+func (c cluster) warmMemory() float64 {
+	return memoryPerBudget * (bufferBytes + c.topIndexes() + c.lastDay())
 }
 
 // downTo returns how often in a year chance leaves some volume with so many copies.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"math"
 	"os"
@@ -21,6 +22,7 @@ func TestTheModelAgreesWithMeasuredRuns(t *testing.T) {
 			Fitted  bool
 			Servers float64
 			Batch   float64 `json:"batch_rows"`
+			Beats   float64 `json:"beats_per_s"` // Of the program that was measured, if not of today's.
 			Rows    float64 `json:"readings_per_s"`
 			Scans   float64 `json:"scans_per_s"`
 			Cores   float64 `json:"server_cores"`
@@ -28,7 +30,7 @@ func TestTheModelAgreesWithMeasuredRuns(t *testing.T) {
 		if err := json.Unmarshal(line, &run); err != nil {
 			t.Fatal(err)
 		}
-		modelled := traffic{servers: run.Servers, rows: run.Rows, scans: run.Scans}.batched(run.Batch).cores()
+		modelled := traffic{servers: run.Servers, rows: run.Rows, scans: run.Scans}.batched(run.Batch, cmp.Or(run.Beats, beatsPerSecond)).cores()
 		if run.Fitted {
 			modelled += run.Servers * cpuSettling
 		}

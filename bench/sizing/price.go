@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// What tiering by age is assumed to be given. docs/operating/sizing.md has the reasons.
+// What tiering by age is assumed to be given. README.md has the reasons.
 const (
 	daysOnNodes   = 16.0 // The peak that tern bench history measured, with --tier-after-days 2.
 	outageDays    = 7.0  // For which the storage nodes have room while the bucket is down.

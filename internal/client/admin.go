@@ -37,7 +37,7 @@ func (c *Client) describe(ctx context.Context, request *wire.TableName) (table *
 
 // CreateTable makes a table.
 func (c *Client) CreateTable(ctx context.Context, r *wire.CreateTableRequest) (*schema.Table, error) {
-	return toLeader(ctx, c, wire.CreateTable, r, once)
+	return toLeader(ctx, c, wire.CreateTable, r, atMostOnce)
 }
 
 // AlterTable makes all the changes or none. Like every call that can destroy data, it first
@@ -53,7 +53,7 @@ func (c *Client) AlterTable(ctx context.Context, r *wire.AlterTableRequest) (*sc
 		}
 		aimed := *r
 		aimed.ID, aimed.Version = table.ID, table.Version
-		return toLeaderWithin(ctx, c, wire.AlterTable, &aimed, once, limit)
+		return toLeaderWithin(ctx, c, wire.AlterTable, &aimed, atMostOnce, limit)
 	})
 }
 
@@ -83,7 +83,7 @@ func (c *Client) DropTable(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return onlyError(toLeaderWithin(ctx, c, wire.DropTable, &wire.TableName{Name: name, ID: table.ID}, once, confirming()))
+	return onlyError(toLeaderWithin(ctx, c, wire.DropTable, &wire.TableName{Name: name, ID: table.ID}, atMostOnce, confirming()))
 }
 
 // confirming returns the limit for a drop of a table or a family. Its terms are renewed, and the master commits it only on a renewal.
@@ -102,114 +102,29 @@ func (c *Client) ListTables(ctx context.Context) ([]schema.Table, error) {
 // that out, if it cannot be cancelled. It doubles if renewals keep coming too late, but not for one pause of a node.
 const dropLimit, maxDoublings = time.Second, 10
 
-// DropRows deletes every row in a range. Where another drop overtakes it, or its time is up, it asks again with
-// a new ticket. A request that arrives after this has returned has nobody to do that for it.
-func (c *Client) DropRows(ctx context.Context, name string, r keys.Range) error {
-	table, err := c.target(ctx, name)
-	if err != nil {
-		return err
-	}
-	_, bounded := ctx.Deadline()
-	slow, progressed := 0, time.Now()
-	for todo, first := []keys.Range{r}, true; len(todo) > 0; first = false {
-		reply, err := c.dropWithConsent(ctx, table, todo[0], dropLimit<<min(max(slow-1, 0), maxDoublings))
-		if err != nil && (first || errs.Is(err, errs.NotFound)) { // If the table is gone, no partial drop can be seen.
-			return err
-		}
-		if err != nil {
-			return errs.New(errs.Unknown, "the drop may be incomplete: %w", err)
-		}
-		if reply.Slow {
-			slow++
-		} else if slow > 0 {
-			slow--
-		}
-		if !reply.Stalled {
-			progressed = time.Now()
-		} else if !bounded && time.Since(progressed) >= timeout {
-			return errs.New(errs.Unknown,
-				"the drop may be incomplete: gave up after %v without progress (tern status says what is not served) in %v", timeout, todo[0])
-		}
-		todo = append(todo[1:], reply.Overtaken...)
-	}
-	return nil
-}
-
-// dropWithConsent is dropOnce for the table's present definition, if the client has a Guard.
-func (c *Client) dropWithConsent(ctx context.Context, table *schema.Table, r keys.Range, length time.Duration) (*wire.DropRowsReply, error) {
-	if c.options.Guard == nil {
-		return c.dropOnce(ctx, table, r, length)
-	}
-	return onLatest(ctx, table.Name, c.target, func(now *schema.Table) (*wire.DropRowsReply, error) {
-		if now.ID != table.ID {
-			return nil, errs.New(errs.NotFound, "table %q was dropped meanwhile", table.Name)
-		}
-		return c.dropOnce(ctx, now, r, length)
-	})
-}
-
-// dropOnce takes a ticket and sends one drop with it. Once it has returned, that can take no later write.
-func (c *Client) dropOnce(ctx context.Context, table *schema.Table, r keys.Range, length time.Duration) (*wire.DropRowsReply, error) {
-	version, err := c.consent(table)
-	if err != nil {
-		return nil, err
-	}
-	ticket, err := toLeader(ctx, c, wire.DropTicket, &wire.TableName{Name: table.Name}, repeatable)
-	if err != nil {
-		return nil, err
-	}
-	request, limit := &wire.DropRowsRequest{Name: table.Name, ID: table.ID, Range: r, Ticket: *ticket, Version: version}, &late.Limit{Length: length}
-	reply, err := toLeaderWithin(ctx, c, wire.DropRows, request, once, limit)
-	if err != nil {
-		if !errs.KindOf(err).Refused() {
-			c.unresolvedDrops.add(table.ID, r, *ticket)
-			c.outlastDrop(request, limit.Ends)
-		}
-		return nil, err
-	}
-	if len(reply.Overtaken) == 0 {
-		c.unresolvedDrops.settle(table.ID, r, *ticket)
-	}
-	return reply, nil
-}
-
-// outlastDrop returns once a drop has been cancelled, or its orders have run out.
-func (c *Client) outlastDrop(request *wire.DropRowsRequest, ends time.Time) {
-	if !time.Now().Before(ends) {
-		return
-	}
-	ctx, cancel := context.WithDeadline(context.Background(), ends) // The caller's has often ended.
-	defer cancel()
-	if _, err := toLeader(ctx, c.plain, wire.CancelDrops, request, repeatable); err == nil || errs.Is(err, errs.NotFound) {
-		c.unresolvedDrops.settle(request.ID, request.Range, request.Ticket)
-		return
-	}
-	<-ctx.Done()
-}
-
 // Flush writes a table's buffers to files.
 func (c *Client) Flush(ctx context.Context, name string) error {
 	return onlyError(toLeader(ctx, c, wire.Flush, &wire.TableName{Name: name}, repeatable))
 }
 
-// Compact merges the files of each of a table's tablets.
-func (c *Client) Compact(ctx context.Context, name string) error {
-	return onlyError(toLeader(ctx, c, wire.Compact, &wire.TableName{Name: name}, repeatable))
+// Compact merges the files of each of a table's tablets. Given rows, it takes only the files that have those.
+func (c *Client) Compact(ctx context.Context, name string, rows ...keys.Range) error {
+	return onlyError(toLeader(ctx, c, wire.Compact, &wire.CompactRequest{Name: name, Rows: rows}, repeatable))
 }
 
 // Split cuts the tablet that holds key at that key.
 func (c *Client) Split(ctx context.Context, name string, key []byte) error {
-	return onlyError(toLeader(ctx, c, wire.Split, &wire.TabletRequest{Name: name, Key: key}, once))
+	return onlyError(toLeader(ctx, c, wire.Split, &wire.TabletRequest{Name: name, Key: key}, atMostOnce))
 }
 
 // Move gives the tablet that holds key to the server of that name.
 func (c *Client) Move(ctx context.Context, name string, key []byte, server string) error {
-	return onlyError(toLeader(ctx, c, wire.Move, &wire.TabletRequest{Name: name, Key: key, Server: server}, once))
+	return onlyError(toLeader(ctx, c, wire.Move, &wire.TabletRequest{Name: name, Key: key, Server: server}, atMostOnce))
 }
 
 // Merge joins the tablet that holds key with its right neighbour.
 func (c *Client) Merge(ctx context.Context, name string, key []byte) error {
-	return onlyError(toLeader(ctx, c, wire.Merge, &wire.TabletRequest{Name: name, Key: key}, once))
+	return onlyError(toLeader(ctx, c, wire.Merge, &wire.TabletRequest{Name: name, Key: key}, atMostOnce))
 }
 
 // Check looks for what is wrong with the cluster.
@@ -219,7 +134,7 @@ func (c *Client) Check(ctx context.Context) (*wire.CheckReply, error) {
 
 // ForgetDisk gives up a storage node's earlier disk.
 func (c *Client) ForgetDisk(ctx context.Context, name string) error {
-	return onlyError(toLeader(ctx, c, wire.ForgetDisk, &wire.NodeName{Name: name}, once))
+	return onlyError(toLeader(ctx, c, wire.ForgetDisk, &wire.NodeName{Name: name}, atMostOnce))
 }
 
 // ForgetStore declares a storage node lost.
@@ -234,7 +149,7 @@ func (c *Client) Drain(ctx context.Context, request *wire.DrainRequest) (*wire.D
 
 // AcceptLoss ends a dead server's log where the copies that are left do.
 func (c *Client) AcceptLoss(ctx context.Context, server string) error {
-	return onlyError(toLeader(ctx, c, wire.AcceptLoss, &wire.NodeName{Name: server}, once))
+	return onlyError(toLeader(ctx, c, wire.AcceptLoss, &wire.NodeName{Name: server}, atMostOnce))
 }
 
 // ConfirmTime says that the machines' clocks are right, if they are near a time. It returns what ending the lag of expiry deletes.
@@ -244,22 +159,27 @@ func (c *Client) ConfirmTime(ctx context.Context, request *wire.ConfirmTimeReque
 
 // ClaimBucket says that no other cluster needs the files in the bucket. It is never resent, since a second one could pass over another copy's notice.
 func (c *Client) ClaimBucket(ctx context.Context) error {
-	return onlyError(toLeader(ctx, c, wire.ClaimBucket, &rpc.None{}, once))
+	return onlyError(toLeader(ctx, c, wire.ClaimBucket, &rpc.None{}, atMostOnce))
 }
 
 // ConfirmRecovery lets the masters delete files again. It is never resent, since a second one could confirm a later recovery.
 func (c *Client) ConfirmRecovery(ctx context.Context) error {
-	return onlyError(toLeader(ctx, c, wire.ConfirmRecovery, &rpc.None{}, once))
+	return onlyError(toLeader(ctx, c, wire.ConfirmRecovery, &rpc.None{}, atMostOnce))
 }
 
 // RemoveMaster takes a master out of etcd's members.
 func (c *Client) RemoveMaster(ctx context.Context, name string) error {
-	return onlyError(toLeader(ctx, c, wire.RemoveMaster, &wire.NodeName{Name: name}, once))
+	return onlyError(toLeader(ctx, c, wire.RemoveMaster, &wire.NodeName{Name: name}, atMostOnce))
 }
 
 // Status returns the leading master's view of the cluster.
 func (c *Client) Status(ctx context.Context) (*wire.Status, error) {
 	return toLeader(ctx, c, wire.GetStatus, &rpc.None{}, repeatable)
+}
+
+// Top returns the busiest tables, tablets and callers.
+func (c *Client) Top(ctx context.Context) (*wire.Top, error) {
+	return toLeader(ctx, c, wire.GetTop, &rpc.None{}, repeatable)
 }
 
 // StatusBeforeStop is Status with what it takes to tell whether a node can be stopped.
@@ -293,7 +213,7 @@ func onlyError(_ *rpc.None, err error) error { return err }
 type resending int
 
 const (
-	once       resending = iota
+	atMostOnce resending = iota
 	repeatable           // It changes nothing that a client can see.
 	idempotent           // It does, so after one unknown outcome no failure is a refusal.
 )
@@ -308,10 +228,13 @@ func toLeader[Request, Reply any](
 func toLeaderWithin[Request, Reply any](
 	ctx context.Context, c *Client, method rpc.Method[Request, Reply], request *Request, again resending, limit *late.Limit,
 ) (reply *Reply, err error) {
-	if p := c.options.Prompt; p != nil && again == once {
+	if p := c.options.Prompt; p != nil && again == atMostOnce {
 		if err := p.CallerWaits(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if again == atMostOnce {
+		ctx = rpc.Untraced(ctx)
 	}
 	change := &late.Change{Limit: limit}
 	directory, doubtful := c.directory.Get, false
@@ -324,7 +247,7 @@ func toLeaderWithin[Request, Reply any](
 		if d.Leader == "" {
 			return errs.New(errs.Unreachable, "no master leads the cluster: check that most of its masters are running")
 		}
-		if late.CarrierOf(request) != nil && (again == once || c.options.Prompt != nil) {
+		if late.CarrierOf(request) != nil && (again == atMostOnce || c.options.Prompt != nil) {
 			began := time.Now()
 			reply, err = sendOwnChange(ctx, c, change, d.Leader, method, *request, c.judgeLeader(d.Leader))
 			if takesLaterWrites(string(method)) && errs.Is(err, errs.Busy) {
@@ -333,7 +256,7 @@ func toLeaderWithin[Request, Reply any](
 		} else {
 			reply, err = watched(ctx, c, d.Leader, method, request, c.judgeLeader(d.Leader))
 		}
-		if again == once {
+		if again == atMostOnce {
 			return err
 		}
 		doubtful = doubtful || err != nil && !errs.KindOf(err).Refused()

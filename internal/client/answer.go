@@ -2,9 +2,11 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -52,7 +54,7 @@ func (s *scan) receive(l *subScan) error {
 			}
 			return err
 		}
-		s.tablets = l.tablets
+		s.tablets, _ = l.tablets, l.pass.leave(l.watch.ctx, nil)
 		s.table.client.directory.Read(s.chunk.Logged)
 		for _, part := range s.chunk.Parts {
 			if err := s.give(part.Block.bytes, part.From, part.To); err != nil {
@@ -69,7 +71,14 @@ func (s *scan) receive(l *subScan) error {
 type decoded struct {
 	block.Block
 	charged bool // It has held a block of over largeBlockBytes.
+
+	// If grid has rows, the block is loaded only once some part of it is not whole rows.
+	grid    block.Grid
+	encoded []byte // A copy for those two.
 }
+
+// spareBlocks are pooled apart from scans, so that the thousands that wait in a surge hold none.
+var spareBlocks = sync.Pool{New: func() any { return new(decoded) }}
 
 func (s *scan) forgetBlocks() {
 	s.spare = append(s.spare, s.kept...)
@@ -85,9 +94,15 @@ func (s *scan) decode(encoded []byte) (*decoded, error) {
 		return nil, errs.New(errs.Corrupt, "an answer names a block that it has not sent")
 	}
 	if len(s.spare) == 0 {
-		s.spare = append(s.spare, new(decoded))
+		s.spare = append(s.spare, spareBlocks.Get().(*decoded))
 	}
 	b := s.spare[len(s.spare)-1]
+	_, takesGrids := s.sink.(GridSink)
+	if takesGrids = takesGrids && !s.query.Reverse && len(encoded) <= maxCopiedBytes; takesGrids {
+		b.encoded = append(b.encoded[:0], encoded...)
+		encoded = b.encoded
+	}
+	b.grid.Reset()
 	if err := b.Open(encoded); err != nil {
 		return nil, err
 	}
@@ -98,8 +113,43 @@ func (s *scan) decode(encoded []byte) (*decoded, error) {
 		return nil, s.fatal
 	}
 	s.spare, s.large = s.spare[:len(s.spare)-1], s.large || b.Size() > keptBlockBytes
-	b.TrustSummary()
+	if b.TrustSummary(); takesGrids && b.grid.Set(&b.Block) {
+		return b, nil
+	}
 	return b, b.Load()
+}
+
+// giveRows gives the sink a part of a grid, and reports false if that is not whole rows.
+func (s *scan) giveRows(g *block.Grid, from, to int) bool {
+	width := len(g.Columns)
+	if g.Rows() == 0 || from%width != 0 || to%width != 0 {
+		return false
+	}
+	from, to = from/width, to/width
+	if s.nextRow = g.AppendKey(s.nextRow[:0], from); s.open && bytes.Equal(s.nextRow, s.lastRow) {
+		return false
+	}
+	if s.lastRow, s.nextRow, s.open = s.nextRow, s.lastRow, true; to-from > 1 {
+		s.lastRow = g.AppendKey(s.lastRow[:0], to-1)
+	}
+	if s.query.Limit > 0 {
+		s.rows += int64(to - from)
+	}
+	s.fatal = s.sink.(GridSink).Rows(g, from, to, s.lastRow)
+	return true
+}
+
+// giveCells gives the sink any part.
+func (s *scan) giveCells(b *block.Block, from, to int) error {
+	if err := b.Load(); err != nil {
+		return err
+	}
+	for span := range wire.PartSpans(b, from, to) {
+		if err := s.giveSpan(span.Block, span.From, span.To); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *scan) give(encoded []byte, from, to int) error {
@@ -110,10 +160,11 @@ func (s *scan) give(encoded []byte, from, to int) error {
 	if min(from, to) < 0 || from == to || max(from, to) > b.Len() || from > to && !s.query.Reverse {
 		return errs.New(errs.Corrupt, "an answer names cells %d to %d of a block of %d", from, to, b.Len())
 	}
-	for span := range wire.PartSpans(&b.Block, from, to) {
-		if err := s.giveSpan(span.Block, span.From, span.To); err != nil {
-			return err
-		}
+	if !s.giveRows(&b.grid, from, to) {
+		err = s.giveCells(&b.Block, from, to)
+	}
+	if err = cmp.Or(err, s.fatal); err != nil {
+		return err
 	}
 	if dropped, found := s.kept.Keep(b, to, b.Len(), wire.MaxKeeps); found {
 		s.spare = append(s.spare, dropped)
@@ -134,9 +185,7 @@ func (s *scan) giveSpan(b *block.Block, from, to int) error {
 
 // finish acts on the last chunk of an answer.
 func (s *scan) finish(l *subScan, hopeless judge) error {
-	s.stats.Files += s.chunk.Stats.Files
-	s.stats.RowsSeen += s.chunk.Stats.RowsSeen
-	s.stats.CellsSeen += s.chunk.Stats.CellsSeen
+	s.stats.Add(s.chunk.Stats)
 
 	// The server speaks of its tablet, which may reach beyond what it was asked for.
 	rest := s.chunk.Rest

@@ -17,7 +17,7 @@ import (
 
 // CreateBackup returns once the backup is complete.
 func (c *Client) CreateBackup(ctx context.Context, r *wire.CreateBackupRequest) (*schema.Backup, error) {
-	return toLeader(ctx, c, wire.CreateBackup, r, once)
+	return toLeader(ctx, c, wire.CreateBackup, r, atMostOnce)
 }
 
 // Backup describes one backup.
@@ -41,7 +41,7 @@ func (c *Client) ListBackups(ctx context.Context) ([]schema.Backup, error) {
 // ExpireBackup sets when a backup will be deleted, in microseconds. Zero is never.
 func (c *Client) ExpireBackup(ctx context.Context, name string, expires int64) (*schema.Backup, error) {
 	return onLatest(ctx, name, c.describeBackup, func(table *schema.Table) (*schema.Backup, error) {
-		return toLeader(ctx, c, wire.ExpireBackup, &wire.ExpireBackupRequest{Name: name, ID: table.ID, Version: table.Version, Expires: expires}, once)
+		return toLeader(ctx, c, wire.ExpireBackup, &wire.ExpireBackupRequest{Name: name, ID: table.ID, Version: table.Version, Expires: expires}, atMostOnce)
 	})
 }
 
@@ -51,12 +51,12 @@ func (c *Client) DeleteBackup(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return onlyError(toLeader(ctx, c, wire.DeleteBackup, &wire.BackupName{Name: name, ID: table.ID}, once))
+	return onlyError(toLeader(ctx, c, wire.DeleteBackup, &wire.BackupName{Name: name, ID: table.ID}, atMostOnce))
 }
 
 // RestoreTable returns once the new table is served.
 func (c *Client) RestoreTable(ctx context.Context, r *wire.RestoreTableRequest) (*schema.Table, error) {
-	return toLeader(ctx, c, wire.RestoreTable, r, once)
+	return toLeader(ctx, c, wire.RestoreTable, r, atMostOnce)
 }
 
 func (c *Client) describeBackup(ctx context.Context, name string) (*schema.Table, error) {

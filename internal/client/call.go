@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -23,6 +22,7 @@ import (
 type call struct {
 	queue *queue
 	bytes int
+	room  room
 
 	// mu is held from newCall until the parts' cells have been encoded. So a caller that has abandoned
 	// the call may change its cells.
@@ -61,11 +61,11 @@ func (c *call) run() {
 	if c.bytes <= maxPartBytes {
 		requests.Put(r)
 	}
-	var silence error
-	if errs.Silent(err) && ctx.Err() == nil {
-		silence = err
+	if err == nil && failures != nil && !slices.Contains(failures, nil) {
+		c.queue.ended(c, errNeutral)
+	} else {
+		c.queue.ended(c, unlessEnded(ctx, err))
 	}
-	c.queue.ended(c, silence)
 	c.queue.client.outlast(ctx, c.queue.to.server.Addr, attempt, err)
 	c.finish(failures, err)
 }
@@ -117,11 +117,13 @@ func (c *call) abandon(p *part, reason error) {
 type request struct {
 	message wire.WriteRequest
 	shares  wire.Shares
-	owners  []*locate.Server // Of each share.
 	sums    []uint64
 	summer  wire.Summer
 	entries int
 	cells   block.Block
+
+	borrowed block.Block
+	indexes  []int32 // Of its cells.
 }
 
 var requests = sync.Pool{New: func() any { return new(request) }}
@@ -129,10 +131,13 @@ var requests = sync.Pool{New: func() any { return new(request) }}
 // encode makes the message, and sets the parts' offsets. It returns a copy of one row's key.
 func (r *request) encode(parts []*part) (row []byte) {
 	cells := parts[0].write.cells
-	if len(parts) > 1 || parts[0].cells < cells.Len() {
+	if len(parts) > 1 {
 		cells = r.copyCells(parts)
+	} else if parts[0].cells < cells.Len() {
+		cells = r.borrowCells(parts[0])
+		defer cells.Reset()
 	}
-	r.message.Table, r.message.Milliseconds = parts[0].tablets.Table(), parts[0].milliseconds
+	r.message.Table, r.message.Milliseconds, r.message.Follower = parts[0].tablets.Table(), parts[0].milliseconds, parts[0].follower
 	r.message.Cells = cells.Encode(r.message.Cells[:0], block.Fast)
 	// A server would take many single writes for a batch, and keep them waiting. That would make the next call larger still.
 	r.message.Urgent = (len(parts) > 1 || parts[0].write.options.Separate) && !slices.ContainsFunc(parts, func(p *part) bool {
@@ -167,6 +172,18 @@ func (r *request) keepOnly(indexes []int) {
 	for _, i := range indexes {
 		sizes[i] = -sizes[i]
 	}
+}
+
+func (r *request) borrowCells(p *part) *block.Block {
+	indexes := r.indexes[:0]
+	for _, e := range p.entries {
+		for i := e.from; i < e.to; i++ {
+			indexes = append(indexes, int32(i))
+		}
+	}
+	r.indexes = indexes
+	r.borrowed.Borrow(p.write.cells, indexes)
+	return &r.borrowed
 }
 
 func (r *request) copyCells(parts []*part) *block.Block {
@@ -220,7 +237,6 @@ func (c *call) sendOnce(ctx context.Context, r *request, row []byte, begin begin
 	if err != nil {
 		return nil, attempt, err
 	}
-	to.server.Answers.Add(1)
 	client.directory.Wrote(reply.Logged)
 	if at := slices.IndexFunc(reply.Failures, func(f wire.Failure) bool { return f.Error != nil && f.Error.Overdue }); at >= 0 {
 		attempt.End(reply.Failures[at].Error)

@@ -62,7 +62,11 @@ func sendChange[Request, Reply any](
 		endConfirming := attempt.KeepConfirming(ctx, func(ctx context.Context, validity *late.Validity) (*late.ClockSample, error) {
 			return late.Confirm.Call(ctx, c.pool, addr, validity)
 		})
-		reply, err = watched(ctx, c, addr, method, request, hopeless)
+		if wire.Remembered(string(method)) {
+			reply, err = sendNamed(ctx, c, addr, method, request, hopeless, endConfirming)
+		} else {
+			reply, err = watched(ctx, c, addr, method, request, hopeless)
+		}
 		endConfirming()
 		end()
 		attempt.End(err)

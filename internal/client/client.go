@@ -9,6 +9,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/client/window"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -37,12 +39,13 @@ type shared struct {
 	maps            sync.Map           // From name to *locate.Map, of tables found to exist.
 	naming          singleflight.Group // By table name.
 	probing         singleflight.Group // By address.
-	distant         sync.Map           // The addresses that have just answered a probe late.
-	queues          sync.Map           // From destination to *queue, while that is in use.
-	senders         sync.Map           // From address to *late.Sender.
+	queues          lanes[destination, *queue]
+	gates           lanes[gateKey, *window.Gate]
+	keyQueues       lanes[gateKey, *keyQueue]
+	senders         sync.Map // From address to *late.Sender.
+	asking          sync.Map // From address to the turn for a question about a silent call.
 	relays          relays
 	unresolvedDrops unresolvedDrops
-	backlog         backlog
 	updates         updates
 	servers         atomic.Pointer[wire.Status] // For reading backups. Nil until needed, and after a failure.
 }
@@ -50,7 +53,7 @@ type shared struct {
 // New returns a client of the cluster that has a master or a server at one of
 // the seeds. It makes no call until it is used.
 func New(pool *rpc.Pool, seeds []string) *Client {
-	c := &Client{shared: &shared{pool: pool, directory: locate.NewDirectory(pool, seeds), backlog: newBacklog()}}
+	c := &Client{shared: &shared{pool: pool, directory: locate.NewDirectory(pool, seeds)}}
 	c.plain = c
 	c.relays.client, c.relays.width = c, relayWidth()
 	return c
@@ -83,6 +86,7 @@ func (c *Client) LookUps() int64 { return c.directory.LookUps() }
 type Table struct {
 	client *Client
 	name   string
+	hidden bool // See Generation.
 }
 
 // Table makes no call, so the table need not exist yet.
@@ -122,10 +126,10 @@ func (t *Table) open(ctx context.Context) (*locate.Map, error) {
 
 func (t *Table) openByName(ctx context.Context) (*locate.Map, error) {
 	c := t.client
-	if m, ok := c.maps.Load(t.name); ok {
+	if m, ok := c.maps.Load(t.name); ok && t.hidden == strings.Contains(t.name, "/") {
 		return m.(*locate.Map), nil
 	}
-	if err := schema.CheckTableName(t.name); err != nil {
+	if err := schema.CheckTableName(t.name); err != nil && !t.hidden {
 		return nil, err
 	}
 	for first := true; ; first = false {

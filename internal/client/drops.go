@@ -51,7 +51,7 @@ func (ds *unresolvedDrops) of(table ids.Table) unresolvedDrop {
 	return d
 }
 
-func (ds *unresolvedDrops) add(table ids.Table, r keys.Range, ticket ids.Ticket) {
+func (ds *unresolvedDrops) add(table ids.Table, ticket ids.Ticket, ranges ...keys.Range) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	for other, d := range ds.byTable.Range {
@@ -60,31 +60,27 @@ func (ds *unresolvedDrops) add(table ids.Table, r keys.Range, ticket ids.Ticket)
 		}
 	}
 	d := ds.of(table)
-	rows := keys.NewSet(append([]keys.Range{cloneRange(r)}, d.rows...)...)
+	rows := keys.NewSet(append(keys.Set(ranges).Clone(), d.rows...)...)
 	if len(rows) > maxUnresolvedDrops {
-		rows = keys.Set{{Start: rows[0].Start, End: rows[len(rows)-1].End}}
+		rows = keys.Set{rows.Hull()}
 	}
 	ds.byTable.Store(table, unresolvedDrop{rows, max(d.ticket, ticket), time.Now()})
 }
 
-// settle notes that no drop with a ticket up to this one can land in r any more.
-func (ds *unresolvedDrops) settle(table ids.Table, r keys.Range, ticket ids.Ticket) {
+// settle notes that no drop with a ticket up to this one can land in some ranges any more.
+func (ds *unresolvedDrops) settle(table ids.Table, ticket ids.Ticket, ranges ...keys.Range) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	d := ds.of(table)
-	if d.ticket > ticket {
+	if d.ticket > ticket || len(d.rows) == 0 {
 		return
 	}
-	left := d.rows.Without(cloneRange(r))
+	left := d.rows.Without(keys.Set(ranges).Clone()...)
 	if len(left) == 0 {
 		ds.byTable.Delete(table)
 	} else {
 		ds.byTable.Store(table, unresolvedDrop{left, d.ticket, d.added})
 	}
-}
-
-func cloneRange(r keys.Range) keys.Range {
-	return keys.Range{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
 }
 
 // cancelDrops returns nil once no drop that this client has given up can take any of n rows. Its errors are refusals.
@@ -121,16 +117,16 @@ func (t *Table) cancelDrops(ctx context.Context, m *locate.Map, n int, row func(
 		if len(c.unresolvedDrops.of(m.Table()).rows) >= maxUnresolvedDrops { // Settling a part of r would make two ranges of it.
 			within = r
 		}
-		within = cloneRange(within.Intersect(r))
-		_, err := toLeader(ctx, c, wire.CancelDrops, &wire.DropRowsRequest{Name: t.name, ID: m.Table(), Range: within, Ticket: d.ticket}, repeatable)
+		cancelled := keys.Set{within.Intersect(r)}.Clone()
+		_, err := toLeader(ctx, c, wire.CancelDrops, &wire.DropRowsRequest{Name: t.name, ID: m.Table(), Rows: cancelled, Ticket: d.ticket}, repeatable)
 		if errs.Is(err, errs.NotFound) { // The write finds out for itself.
-			within = keys.Range{}
+			cancelled = keys.Set{{}}
 		} else if errs.Is(err, errs.Precondition) { // The master has given up waiting, which says nothing against the write.
 			return errs.New(errs.Unreachable, "%w: %v", errWaitedOut, err)
 		} else if err != nil {
 			return err
 		}
-		c.unresolvedDrops.settle(m.Table(), within, d.ticket)
+		c.unresolvedDrops.settle(m.Table(), d.ticket, cancelled...)
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ func TestAWriteElsewhereIsNotComparedWithEveryDropInDoubt(t *testing.T) {
 	const table, rows = ids.Catalog + 1, 10
 	c := New(nil, nil)
 	for i := range 500 {
-		c.unresolvedDrops.add(table, keys.Range{Start: fmt.Appendf(nil, "%03d/a", i), End: fmt.Appendf(nil, "%03d/b", i)}, 1)
+		c.unresolvedDrops.add(table, 1, keys.Range{Start: fmt.Appendf(nil, "%03d/a", i), End: fmt.Appendf(nil, "%03d/b", i)})
 	}
 	looks := 0
 	testkit.Check(t, c.Table("t").cancelDrops(t.Context(), locate.NewMap(c.directory, table), rows, func(i int) []byte {
@@ -34,7 +34,7 @@ func TestDropsInDoubtAreBounded(t *testing.T) {
 		const table, drops = ids.Catalog + 1, 1500
 		var ds unresolvedDrops
 		for i := range drops {
-			ds.add(table, keys.Single(fmt.Appendf(nil, "%04d", i)), 1)
+			ds.add(table, 1, keys.Single(fmt.Appendf(nil, "%04d", i)))
 		}
 		if n := len(ds.of(table).rows); n > 1024 {
 			t.Errorf("it keeps %d ranges", n)
@@ -45,7 +45,7 @@ func TestDropsInDoubtAreBounded(t *testing.T) {
 			}
 		}
 		time.Sleep(2 * time.Hour)
-		if ds.add(table+1, keys.Range{}, 2); len(ds.of(table).rows) > 0 {
+		if ds.add(table+1, 2, keys.Range{}); len(ds.of(table).rows) > 0 {
 			t.Error("it keeps the doubts of every table for ever")
 		}
 	})

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -51,11 +53,49 @@ func (c *Client) DropMark(ctx context.Context, name string) (DropMark, error) {
 
 // Time returns the cluster's time at some moment of the call, in microseconds.
 func (c *Client) Time(ctx context.Context) (int64, error) {
-	micros, err := toCatalog(ctx, c, wire.ClusterTime, &rpc.None{})
+	told, err := toCatalog(ctx, c, wire.ClusterTime, &wire.TimeRequest{})
 	if err != nil {
 		return 0, err
 	}
-	return *micros, nil
+	return told.Micros, nil
+}
+
+const (
+	// MaxTimeLead is the most by which a server's time is taken to differ from another's. It allows for a wall clock that is ahead, and a poll that was slow.
+	MaxTimeLead = clock.MaxOffset + clock.MaxDelay
+	timesAtOnce = 64
+)
+
+// TimeBounds returns what the slowest server and the fastest take for the cluster's time, as of the call's end or a little before.
+// It leaves out a server that does not answer.
+func (c *Client) TimeBounds(ctx context.Context) (slowest, fastest int64, _ error) {
+	told, err := toCatalog(ctx, c, wire.ClusterTime, &wire.TimeRequest{})
+	if err != nil {
+		return 0, 0, err
+	}
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, firstSilence)
+	defer cancel()
+	leads := parallel.Map(timesAtOnce, told.Others, func(addr string) time.Duration {
+		other, err := watched(ctx, c, addr, wire.ClusterTime, &wire.TimeRequest{Other: true}, c.whileAnswers(addr))
+		if err != nil {
+			return 0
+		}
+		lead := time.Duration(other.Micros-told.Micros)*time.Microsecond - time.Since(began)
+		return min(max(lead, -MaxTimeLead), MaxTimeLead)
+	})
+	leads = append(leads, 0)
+	passed := time.Since(began)
+	return told.Micros + (passed + slices.Min(leads)).Microseconds(), told.Micros + (passed + slices.Max(leads)).Microseconds(), nil
+}
+
+func (c *Client) whileAnswers(addr string) judge {
+	return func(context.Context, time.Duration) error {
+		if c.answers(addr) {
+			return nil
+		}
+		return errs.New(errs.Unknown, "the server at %s has stopped answering", addr)
+	}
 }
 
 // ReserveTimestamps returns the starts of spans that no other caller gets.
@@ -90,12 +130,7 @@ func toCatalog[Request, Reply any](ctx context.Context, c *Client, method rpc.Me
 		if addr == "" {
 			return errs.New(errs.Unreachable, "no server has the catalog: check that a table server is running")
 		}
-		reply, err = watched(ctx, c, addr, method, request, func(context.Context, time.Duration) error {
-			if c.answers(addr) {
-				return nil
-			}
-			return errs.New(errs.Unknown, "the server at %s has stopped answering", addr)
-		})
+		reply, err = watched(ctx, c, addr, method, request, c.whileAnswers(addr))
 		return harmless(err)
 	})
 	return reply, err

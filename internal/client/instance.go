@@ -39,7 +39,7 @@ func (t *Table) ofInstance(ctx context.Context, m *locate.Map) (*locate.Map, err
 func (c *Client) ChangeInstances(ctx context.Context, change *wire.InstancesChange) error {
 	again := idempotent
 	if len(change.Remove) > 0 { // A second attempt would not find the name.
-		again = once
+		again = atMostOnce
 	}
 	_, err := toLeader(ctx, c, wire.ChangeInstances, change, again)
 	return err

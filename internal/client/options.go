@@ -17,6 +17,8 @@ type Options struct {
 	// TableID has reads and writes refuse a table that was made after the one with this ID.
 	// It is for a job of many calls, whose table may be dropped and made again between them.
 	TableID ids.Table
+	// Follower makes the writes and drops of rows those of a replica's follower.
+	Follower schema.Follower
 	// Guard is heeded by AlterTable, DropRows and CheckAndMutate.
 	// For CheckAndMutate the guard is the only condition: give it no predicate, and the same mutations twice.
 	Guard Guard
@@ -36,7 +38,7 @@ type Job struct{ acknowledged atomic.Int64 }
 func (c *Client) With(o Options) *Client {
 	had := &c.options
 	o.Instance, o.TableID, o.OnlyLocate = cmp.Or(o.Instance, had.Instance), cmp.Or(o.TableID, had.TableID), o.OnlyLocate || had.OnlyLocate
-	o.Prompt, o.Job = cmp.Or(o.Prompt, had.Prompt), cmp.Or(o.Job, had.Job)
+	o.Prompt, o.Job, o.Follower = cmp.Or(o.Prompt, had.Prompt), cmp.Or(o.Job, had.Job), cmp.Or(o.Follower, had.Follower)
 	if o.Guard == nil {
 		o.Guard = had.Guard
 	}
@@ -44,7 +46,7 @@ func (c *Client) With(o Options) *Client {
 }
 
 // With is Client.With for a table.
-func (t *Table) With(o Options) *Table { return t.client.With(o).Table(t.name) }
+func (t *Table) With(o Options) *Table { return &Table{t.client.With(o), t.name, t.hidden} }
 
 // Public is set by package tern, whose API has no place for Options. It lets the commands and tests of this module reach them.
 var Public struct {

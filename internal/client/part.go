@@ -1,6 +1,7 @@
 package client
 
 import (
+	"github.com/terntables/tern/internal/client/window"
 	"github.com/terntables/tern/internal/model/cell"
 )
 
@@ -27,10 +28,9 @@ type part struct {
 
 	queue *queue // Set while it is in use.
 	call  *call  // Set when it stops waiting. Guarded by queue.mu.
-	// These are set while it is in queue.waiting, under the queue's lock.
-	listed         bool
-	previous, next *part
-	offset         int // Where its entries begin among the call's.
+	// Its place in queue.waiting. Guarded by queue.mu.
+	place  window.Waiter[*part]
+	offset int // Where its entries begin among the call's.
 
 	// Set when it is returned.
 	err      error   // Of all the entries.
@@ -45,7 +45,7 @@ func (p *part) add(e entry) {
 		return
 	}
 	p.entries = append(p.entries, e)
-	p.cells, p.bytes, p.direct = cells, size, p.direct || e.direct || e.relayed >= relayAttempts
+	p.cells, p.bytes, p.direct = cells, size, p.direct || e.direct
 }
 
 // finish returns the part to its write, and wakes that if it has something to do now.
@@ -62,12 +62,15 @@ func (p *part) finish(failures []error, err error) {
 	w.mu.Lock()
 	w.returned = append(w.returned, p)
 	w.queued--
-	hasWork := w.queued == 0 || err != nil || failures != nil || len(p.overflow) > 0
+	hasWork := w.queued == 0 || err != nil || failures != nil || len(p.overflow) > 0 || p.wasChosen()
 	w.mu.Unlock()
 	if hasWork {
 		signal.Raise()
 	}
 }
+
+// wasChosen reports whether a part that has been returned went from a line with a backlog.
+func (p *part) wasChosen() bool { return p.call != nil && p.place.Chosen }
 
 func countErrors(failures []error) (n int) {
 	for _, err := range failures {

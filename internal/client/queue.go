@@ -3,18 +3,17 @@ package client
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/client/window"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (
-	// maxCalls and maxCallBytes bound what is in flight to one server, and so the connections
-	// and the encoded copies. A server admits no more bytes than this from all its clients.
-	maxCalls     = 128
-	maxCallBytes = 64 << 20
 	// maxSharedBytes bounds a call of several parts.
 	maxSharedBytes = 128 << 10
 	// maxPassedOver bounds the waiting parts that are looked at for a call and cannot go in it, so that a backlog does not make calls dearer.
@@ -27,10 +26,12 @@ type destination struct {
 	server  *locate.Server
 	// milliseconds is as in wire.WriteRequest. It is here so that writes which differ in it share no call.
 	milliseconds bool
-	relayed      bool // The server is a relay, and the parts are for the members of its group.
+	follower     schema.Follower // Likewise.
+	background   bool            // See admit.Background.
+	relayed      bool            // The server is a relay, and the parts are for the members of its group.
 }
 
-// queue holds the parts that wait for one destination, and counts the calls in flight to it.
+// queue holds the parts that wait for one destination, and has the window of the calls to it.
 // Every write passes through these queues. A queue makes one attempt for each part: retrying,
 // and keeping a row's writes in order, are left to the part's write.
 //
@@ -41,20 +42,19 @@ type queue struct {
 	to     destination
 
 	// mu guards the fields below. Every write takes it, so no cell is copied and no goroutine is started under it.
-	mu      sync.Mutex
-	retired bool // It was idle, and has left Client.queues.
+	mu     sync.Mutex
+	window window.Window
 
-	waiting partList // In the order of their arrival.
+	waiting window.Line[*part]
+	bytes   int // Of those.
 	// Of the parts that came since waiting was last empty: the first arrival, the least width,
 	// and whether any had been batched already.
 	since   time.Time
 	width   int
 	batched bool
 
-	calls, callBytes, callParts int // In flight.
-
-	timer *time.Timer // Nil until it is first needed.
-	due   time.Time   // When the timer fires. Zero if it is not set.
+	callParts int // In flight.
+	alarm     alarm
 }
 
 // enqueue adds the first of a write's parts to its queue, with those of the others that go through the
@@ -66,85 +66,71 @@ func (c *Client) enqueue(parts []*part, now time.Time) []*call {
 	} else {
 		parts = parts[:1]
 	}
-	q := c.lockQueue(to)
+	q := c.queues.of(to, func() *queue { return &queue{client: c.plain, to: to} })
+	deadline, _ := p.write.ctx.Deadline()
+	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.waiting.count == 0 {
+	if q.waiting.Len() == 0 {
 		q.since, q.width, q.batched = now, p.width, false
 	}
 	q.width = min(q.width, p.width)
 	q.batched = q.batched || p.write.options.Batched
 	for _, other := range parts {
 		if other.via.relay == p.via.relay {
-			q.waiting.push(other)
-			other.queue = q
+			other.place = window.Waiter[*part]{Value: other, Since: p.write.began, Deadline: deadline, Favoured: p.write.favoured, Batch: p.write.tied}
+			q.waiting.Push(&other.place)
+			other.queue, q.bytes = q, q.bytes+other.bytes
 		}
 	}
 	return q.takeDue(now)
 }
 
-func (c *Client) lockQueue(to destination) *queue {
-	for {
-		found, ok := c.queues.Load(to)
-		if !ok {
-			found, _ = c.queues.LoadOrStore(to, &queue{client: c.plain, to: to})
-		}
-		q := found.(*queue)
-		q.mu.Lock()
-		if !q.retired {
-			return q
-		}
-		q.mu.Unlock()
-	}
+// IdleSince implements idler.
+func (q *queue) IdleSince(t time.Time) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.waiting.Empty() && q.window.IdleSince(t)
 }
 
-// takeDue returns the calls that are due. It sees that the queue is looked at again in
-// time for the parts that are left, and retires a queue that is idle.
+// takeDue returns the calls that are due. It sees that the queue is looked at again in time for the parts that are left.
 func (q *queue) takeDue(now time.Time) (due []*call) {
-	for q.waiting.count > 0 {
-		if q.calls >= maxCalls || q.callBytes >= maxCallBytes {
-			return due // Until a call ends.
-		}
-		if delay := q.sendDelay(); delay > 0 && now.Sub(q.since) < delay {
-			q.setTimer(q.since.Add(delay), now)
+	for q.waiting.Len() > 0 {
+		if wait := q.window.Wait(now); wait > 0 {
+			q.alarm.set(now, wait, q)
 			return due
 		}
-		due = append(due, q.take())
+		if delay := q.sendDelay(); delay > 0 && now.Sub(q.since) < delay {
+			q.alarm.set(now, delay-now.Sub(q.since), q)
+			return due
+		}
+		c := q.take(now)
+		if c == nil {
+			q.alarm.set(now, window.Again, q)
+			return due
+		}
+		due = append(due, c)
 	}
-	q.setTimer(time.Time{}, now)
-	if q.calls == 0 && !q.retired {
-		q.retired = true
-		q.client.queues.Delete(q.to)
-	}
+	q.alarm.set(now, 0, q)
 	return due
 }
 
 func (q *queue) sendDelay() time.Duration {
+	calls := q.window.Calls()
 	if !q.to.relayed {
-		return Load{Full: q.batched || q.waiting.bytes >= fullBytes, Width: q.width, Calls: q.calls, Unanswered: q.callParts + q.waiting.count}.SendDelay()
+		return Load{Full: q.batched || q.bytes >= fullBytes, Width: q.width, Calls: calls, Unanswered: q.callParts + q.waiting.Len()}.SendDelay()
 	}
-	load := Load{Full: q.waiting.bytes >= maxSharedBytes, Width: 1, Calls: q.calls, Unanswered: q.calls + 1}
+	load := Load{Full: q.bytes >= maxSharedBytes, Width: 1, Calls: calls, Unanswered: calls + 1}
 	if q.batched && !load.Full {
 		return streamGather
 	}
 	return min(load.SendDelay(), maxRelayDelay)
 }
 
-// setTimer has the queue looked at when it is due. A zero time stops the timer.
-func (q *queue) setTimer(due, now time.Time) {
-	switch {
-	case due.Equal(q.due):
-	case due.IsZero():
-		q.timer.Stop()
-	case q.timer != nil:
-		q.timer.Reset(due.Sub(now))
-	default:
-		q.timer = time.AfterFunc(due.Sub(now), func() {
-			q.mu.Lock()
-			q.due = time.Time{}
-			q.unlockAndSend()
-		})
-	}
-	q.due = due
+// ring implements ringer.
+func (q *queue) ring() {
+	q.mu.Lock()
+	q.alarm.rung()
+	q.unlockAndSend()
 }
 
 // unlockAndSend releases q.mu, and starts the calls that are due.
@@ -156,28 +142,32 @@ func (q *queue) unlockAndSend() {
 	}
 }
 
-// take makes a call of the first waiting part, and of the small ones that can go with it.
+// take makes a call of the next waiting part, and of the small ones that can go with it. It returns nil if none may go.
 // A large part goes alone: a server that slows it down then keeps nobody else waiting.
-func (q *queue) take() *call {
-	c := newCall(q, min(q.waiting.count, maxPassedOver))
+func (q *queue) take(now time.Time) *call {
+	c := newCall(q, min(q.waiting.Len(), maxPassedOver))
 	var stamped stampedColumns
-	several := q.waiting.count > 1
-	for p, passed := q.waiting.first, 0; p != nil && passed < maxPassedOver && !c.isFull(); {
-		next := p.next
-		if len(c.parts) > 0 && p.goesAlone() || several && p.bytes < fullBytes && !stamped.addAll(p.stamped) {
+	several, passed := q.waiting.Len() > 1, 0
+	for place := range q.waiting.Next(now, &q.window) {
+		if p := place.Value; len(c.parts) > 0 && p.goesAlone() || several && p.bytes < fullBytes && !stamped.addAll(p.stamped) {
 			passed++
 		} else {
-			q.waiting.remove(p)
+			q.waiting.Remove(place)
 			c.parts = append(c.parts, p)
 			c.bytes += p.bytes
 			p.call = c
 		}
-		p = next
+		if passed == maxPassedOver || c.isFull() {
+			break
+		}
+	}
+	if len(c.parts) == 0 {
+		return nil
 	}
 	// A write that was given up unheard may have been queued behind a later one, and must not undo it.
 	slices.SortStableFunc(c.parts, func(a, b *part) int { return a.write.caller.firstAsked().Compare(b.write.caller.firstAsked()) })
-	q.calls++
-	q.callBytes += c.bytes
+	c.room.Call, c.room.parts = q.window.Begin(now, c.bytes), len(c.parts)
+	q.bytes -= c.bytes
 	q.callParts += len(c.parts)
 	return c
 }
@@ -188,30 +178,66 @@ func (c *call) isFull() bool {
 	return len(c.parts) > 0 && (c.parts[0].goesAlone() || c.bytes >= maxSharedBytes || len(c.parts) == wire.MaxShares)
 }
 
-// ended counts the end of a call. If the server did not answer, the waiting parts go back to
-// be routed again: were they sent there too, their outcome might be unknown.
-func (q *queue) ended(c *call, silence error) {
+// room is a call's share of its queue's window.
+type room struct {
+	window.Call
+	parts    int
+	answered bool        // Guarded by queue.mu.
+	paced    atomic.Bool // It was refused, and the window makes its parts wait as the server has asked.
+}
+
+// answered tells the window of a call's first answer, or of its error, which must not be due to the call's context.
+// If to wait is hopeless, the waiting parts go back to be routed again: were they sent there too, their outcome might be unknown.
+func (q *queue) answered(c *call, err error) {
 	q.mu.Lock()
-	q.calls--
-	q.callBytes -= c.bytes
-	q.callParts -= len(c.parts)
+	q.window.Open++
+	q.leave(c, err)
+}
+
+// ended counts the end of a call, which is also its answer unless it has had one.
+func (q *queue) ended(c *call, err error) {
+	if q.mu.Lock(); !c.room.answered {
+		q.leave(c, err)
+		return
+	}
+	q.window.Open--
+	q.unlockAndSend()
+}
+
+// leave releases q.mu.
+func (q *queue) leave(c *call, err error) {
+	outcome, comeBack := outcomeOf(err)
+	c.room.answered = true
+	c.room.paced.Store(outcome == window.Refused)
+	q.callParts -= c.room.parts
 	var unsent []*part
-	for silence != nil && q.waiting.first != nil {
-		unsent = append(unsent, q.waiting.first)
-		q.waiting.remove(q.waiting.first)
+	if q.window.End(time.Now(), c.room.Call, outcome, comeBack) {
+		unsent, q.bytes = q.waiting.Drain(), 0
 	}
 	q.unlockAndSend()
-	for _, p := range unsent {
-		p.finish(nil, errs.New(errs.Unreachable, "not sent, because another call failed: %v", silence))
+	if len(unsent) > 0 && outcome == window.Silent {
+		err = errs.New(errs.Unreachable, "not sent, because another call failed: %v", err)
+	} else if len(unsent) > 0 {
+		err = errs.New(errs.Busy, "not sent, because another call was refused: %v", err)
 	}
+	for _, p := range unsent {
+		p.finish(nil, err)
+	}
+}
+
+// favour lets a part go first, if it is waiting.
+func (q *queue) favour(p *part) {
+	q.mu.Lock()
+	q.waiting.Favour(&p.place, time.Now(), &q.window)
+	q.unlockAndSend()
 }
 
 // withdraw has a part returned soon, because its write's context has ended for that reason.
 func (q *queue) withdraw(p *part, reason error) {
 	q.mu.Lock()
-	c, waiting := p.call, p.listed
+	c, waiting := p.call, q.waiting.Leave(&p.place, time.Now(), &q.window)
 	if waiting {
-		q.waiting.remove(p)
+		q.bytes -= p.bytes
 	}
 	q.unlockAndSend()
 	if waiting {
@@ -219,34 +245,4 @@ func (q *queue) withdraw(p *part, reason error) {
 	} else if c != nil {
 		c.abandon(p, reason)
 	}
-}
-
-// partList is linked through its parts, so that one leaves it at a cost that does not depend on the others.
-type partList struct {
-	first, last  *part
-	count, bytes int
-}
-
-func (l *partList) push(p *part) {
-	if p.previous, p.listed = l.last, true; l.last == nil {
-		l.first = p
-	} else {
-		l.last.next = p
-	}
-	l.last, l.count, l.bytes = p, l.count+1, l.bytes+p.bytes
-}
-
-func (l *partList) remove(p *part) {
-	if p.previous == nil {
-		l.first = p.next
-	} else {
-		p.previous.next = p.next
-	}
-	if p.next == nil {
-		l.last = p.previous
-	} else {
-		p.next.previous = p.previous
-	}
-	p.previous, p.next, p.listed = nil, nil, false
-	l.count, l.bytes = l.count-1, l.bytes-p.bytes
 }

@@ -30,6 +30,8 @@ const (
 	keptBlockBytes = 4 << 20
 	// largeBlockBytes is where a gateway begins to account for a block.
 	largeBlockBytes = 256 << 10
+	// maxCopiedBytes is the largest encoded block that may be taken as a grid. Stored ones are smaller, unless they have a large cell.
+	maxCopiedBytes = 64 << 10
 )
 
 // Query says what to read.
@@ -38,7 +40,8 @@ type Query struct {
 	Reverse bool
 	Limit   int64 // In rows; zero means none.
 	Filter  *filter.Tree
-	Once    bool // See wire.ReadRequest.
+	Once    bool   // See wire.ReadRequest.
+	For     string // The same.
 }
 
 // Sink receives a scan. An error from any method ends the scan, and is returned
@@ -55,6 +58,12 @@ type Sink interface {
 	Restart() error
 }
 
+// GridSink is a Sink that is quicker with the rows of a grid than with their cells.
+type GridSink interface {
+	// Rows is Cells for the rows from <= i < to, of which the first does not go on with the row before. lastKey is that of the last.
+	Rows(g *block.Grid, from, to int, lastKey []byte) error
+}
+
 // Read gives the sink every row that the query asks for, once and in order.
 func (t *Table) Read(ctx context.Context, q Query, sink Sink) (wire.ReadStats, error) {
 	if q.Limit < 0 {
@@ -63,13 +72,28 @@ func (t *Table) Read(ctx context.Context, q Query, sink Sink) (wire.ReadStats, e
 	if t.client.options.OnlyLocate {
 		return wire.ReadStats{}, t.locate(ctx, q.Ranges)
 	}
+	if len(q.Ranges) > 0 && q.IsByKey() {
+		return t.readByKey(ctx, q, sink)
+	}
+	var stats wire.ReadStats
+	err := t.scan(ctx, q, sink, new(*locate.Map), &stats)
+	return stats, err
+}
+
+// scan reads ranges tablet by tablet, and adds to the stats. It keeps to the table of a map, or sets that.
+func (t *Table) scan(ctx context.Context, q Query, sink Sink, tablets **locate.Map, stats *wire.ReadStats) error {
+	if len(q.Ranges) == 0 {
+		return sink.Whole(nil)
+	}
 	s := scans.Get().(*scan)
 	defer s.release()
-	s.scanState = scanState{table: t, query: q, sink: sink, rest: &keys.Range{}, silence: firstSilence}
+	s.scanState = scanState{table: t, query: q, sink: sink, rest: &keys.Range{}, silence: firstSilence, began: time.Now(), tablets: *tablets}
 	s.memory.Account = charge.Of(ctx)
 	s.multiGet = q.Limit == 0 && len(q.Ranges) > 1 && !slices.ContainsFunc(q.Ranges, func(r keys.Range) bool { return !r.IsSingle() })
 	err := s.run(ctx)
-	return s.stats, err
+	stats.Add(s.stats)
+	*tablets = s.tablets
+	return err
 }
 
 // scan is one call of Read. Servers keep nothing between calls, so all that it
@@ -79,6 +103,7 @@ type scan struct {
 
 	// Memory that is reused from scan to scan.
 	lastRow []byte // Of the last cell given.
+	nextRow []byte // Scratch.
 	chunk   chunk
 	kept    wire.Kept[*decoded]
 	spare   []*decoded
@@ -89,6 +114,7 @@ type scanState struct {
 	query    Query
 	sink     Sink
 	multiGet bool
+	began    time.Time
 
 	tablets *locate.Map // Fixed once an answer has come: a scan is of one table.
 	rest    *keys.Range // Every key before it has been dealt with. Nil if none is left.
@@ -121,16 +147,16 @@ func (s *scan) release() {
 		s.forgetBlocks()
 		for _, b := range s.spare {
 			b.Reset()
+			b.grid.Reset()
 			b.charged = false
+			spareBlocks.Put(b)
 		}
+		s.spare = slices.Delete(s.spare, 0, len(s.spare))
 		scans.Put(s)
 	}
 }
 
 func (s *scan) run(ctx context.Context) error {
-	if len(s.query.Ranges) == 0 {
-		return s.sink.Whole(nil)
-	}
 	var r retry
 	for s.rest != nil {
 		err := s.step(ctx)
@@ -178,6 +204,7 @@ type subScan struct {
 	start   locate.Place
 	server  *locate.Server
 	watch   *watch
+	pass    pass // Until its first answer. A call that is sent ahead has none, since its answer waits for the sink.
 	call    *rpc.Call
 	err     error // Of opening the call.
 }
@@ -202,6 +229,7 @@ func (s *scan) step(ctx context.Context) error {
 	if err = l.err; err == nil {
 		err = s.receive(l)
 	}
+	err = l.pass.leave(ctx, err)
 	if err != nil && s.fatal == nil && ctx.Err() == nil {
 		s.dropAhead() // Some will have gone the same way.
 		blame(l.tablets, l.server, l.start, err)
@@ -228,10 +256,16 @@ func (s *scan) nextSubScan(ctx context.Context) (*subScan, error) {
 		// The tablet may have grown into keys that have been asked for already.
 		window = window.Intersect(*s.ahead[0].window.Beyond(!s.query.Reverse))
 	}
-	return s.send(ctx, m, tablet.Server, start, window), nil
+	pass, err := enter(ctx, s.table.client.gate(ctx, m, tablet.Server, false), tablet.Server, s.began, s.tablets != nil)
+	if err != nil {
+		return nil, err
+	}
+	l := s.send(ctx, m, tablet.Server, start, window)
+	l.pass = pass
+	return l, nil
 }
 
-// sendAhead sends the calls that will follow l, as far as their servers are known.
+// sendAhead sends the calls that will follow l, as far as their servers are known and calm.
 // Their answers wait in the sockets, so they cost no memory here.
 func (s *scan) sendAhead(ctx context.Context, l *subScan) {
 	for len(s.ahead) < maxAhead {
@@ -244,7 +278,7 @@ func (s *scan) sendAhead(ctx context.Context, l *subScan) {
 			return
 		}
 		tablet, sure := l.tablets.Cached(start)
-		if !sure {
+		if !sure || !s.table.client.gate(ctx, l.tablets, tablet.Server, false).Calm() {
 			return
 		}
 		s.ahead = append(s.ahead, s.send(ctx, l.tablets, tablet.Server, start, tablet.Range.Intersect(*rest)))
@@ -282,7 +316,7 @@ func (s *scan) send(ctx context.Context, m *locate.Map, server *locate.Server, s
 		window.End = ranges[maxSubScanRanges-1].End
 	}
 	request := &wire.ReadRequest{Table: m.Table(), Ranges: ranges.Intersect(window), Reverse: q.Reverse, Filter: q.Filter, Once: q.Once}
-	request.Keeps = wire.MaxKeeps
+	request.Keeps, request.For = wire.MaxKeeps, q.For
 	if q.Limit > 0 {
 		request.Limit = q.Limit - s.rows
 	}
@@ -294,13 +328,16 @@ func (s *scan) send(ctx context.Context, m *locate.Map, server *locate.Server, s
 	return l
 }
 
-// judge is quick to give up, since a read can be made again.
 func (s *scan) judge(server *locate.Server) judge {
-	c, limit := s.table.client, s.silence
+	return s.table.client.judgeRead(server.Addr, s.silence)
+}
+
+// judgeRead is quick to give up, since a read can be made again.
+func (c *Client) judgeRead(addr string, limit time.Duration) judge {
 	return func(_ context.Context, silent time.Duration) error {
-		if silent < limit && c.answers(server.Addr) {
+		if silent < limit && c.answers(addr) {
 			return nil
 		}
-		return errs.New(errs.Unknown, "no answer from %s in %v", server.Addr, silent.Round(time.Second))
+		return errs.New(errs.Unknown, "no answer from %s in %v", addr, silent.Round(time.Second))
 	}
 }

@@ -51,10 +51,15 @@ func (b *lastBusy) explain(err error) error {
 var errWaitedOut = errors.New("not sent")
 
 // wait returns nil when it is time to try again after err. Otherwise it returns
-// the error to give up with, which is of the same kind.
+// the error to give up with, which is of the same kind. A refusal has the RetryAfter of the last attempt that met overload.
 func (c *Client) wait(ctx context.Context, r *retry, err error) error {
 	r.busy.note(err)
-	return r.busy.explain(c.pause(ctx, r, err))
+	if err = r.busy.explain(c.pause(ctx, r, err)); errs.KindOf(err).Retryable() && retryAfter(err) == 0 && retryAfter(r.busy.err) > 0 {
+		advised := errs.From(err)
+		advised.RetryAfter = retryAfter(r.busy.err)
+		return advised
+	}
+	return err
 }
 
 func (c *Client) pause(ctx context.Context, r *retry, err error) error {
@@ -76,24 +81,27 @@ func (c *Client) pause(ctx context.Context, r *retry, err error) error {
 	if _, bounded := ctx.Deadline(); !bounded && time.Since(r.since) >= limit {
 		return errs.New(failure.Kind, "%w (gave up after %v)", err, limit)
 	}
-	if failure.RetryAfter > 0 {
-		_ = backoff.Sleep(ctx, min(failure.RetryAfter, limit)) // The next wait sees if ctx has ended.
+	var ended error
+	switch { // One pause, and never a sum of them.
+	case isPaced(err):
+		ended = ctx.Err()
+	case failure.RetryAfter > 0:
+		ended = backoff.Sleep(ctx, min(failure.RetryAfter, limit))
+	default:
+		ended = r.backoff.Wait(ctx)
 	}
-	ended := r.backoff.Wait(ctx)
 	if ended == nil {
 		return nil
 	}
 	if errors.Is(err, ended) {
 		return err
 	}
-	last := errs.New(failure.Kind, "%v (gave up: %w)", err, ended)
-	last.RetryAfter = failure.RetryAfter
-	return last
+	return errs.New(failure.Kind, "%v (gave up: %w)", err, ended)
 }
 
 // pushedBack reports whether a server has kept a write waiting, and then refused
 // it. The caller is told, since only it can send less.
-func pushedBack(err error) bool { return errs.From(err).RetryAfter > 0 }
+func pushedBack(err error) bool { return errs.From(err).Tell }
 
 // retrying calls try until it succeeds, is pushed back, or fails in a way that is
 // not Retryable.

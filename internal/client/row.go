@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/client/locate"
@@ -63,7 +64,7 @@ func toOwner[Request, Reply any](
 	}
 	c, at := t.client, locate.Place{Key: row}
 	row = append([]byte(nil), row...) // The watch may outlast the call.
-	change := new(late.Change)
+	change, began := new(late.Change), time.Now()
 	err = c.retrying(ctx, func() error {
 		leave, err := c.updates.enter(callerOf(ctx), namedRow{t.name, string(row)})
 		if err != nil {
@@ -77,15 +78,19 @@ func toOwner[Request, Reply any](
 		if err := t.cancelDrops(ctx, m, 1, func(int) []byte { return row }); err != nil {
 			return err
 		}
-		if err := callerOf(ctx).checkBriefly(); err != nil {
+		server := tablet.Server
+		pass, err := enter(ctx, c.gate(ctx, m, server, true), server, began, false)
+		if err != nil {
 			return err
 		}
-		server := tablet.Server
+		if err := callerOf(ctx).checkBriefly(); err != nil {
+			return pass.leave(ctx, err)
+		}
 		reply, err = sendOwnChange(ctx, c, change, server.Addr, method, *request(m.Table()), c.judgeWrite(m, server, row))
 		if err != nil && ctx.Err() == nil {
 			blame(m, server, at, err)
 		}
-		return err
+		return pass.leave(ctx, err)
 	})
 	return reply, err
 }

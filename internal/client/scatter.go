@@ -47,6 +47,7 @@ type scatter struct {
 	ended    chan *scatterCall
 	silence  time.Duration
 	retry    retry
+	began    time.Time
 }
 
 type ownerKey struct {
@@ -61,18 +62,19 @@ type owner struct {
 }
 
 type scatterCall struct {
-	owner  *owner
-	pieces []piece
-	spare  int
-	reply  *wire.ReduceReply
-	err    error
-	took   time.Duration
+	owner    *owner
+	pieces   []piece
+	spare    int
+	favoured bool // The reduction has had a reply, which is wasted unless it ends.
+	reply    *wire.ReduceReply
+	err      error
+	took     time.Duration
 }
 
 // run deals with the pieces, which are best given in key order.
 func (s *scatter) run(ctx context.Context, pieces []piece) error {
 	ctx, cancel := context.WithCancel(ctx)
-	s.unrouted, s.silence = pieces, firstSilence
+	s.unrouted, s.silence, s.began = pieces, firstSilence, time.Now()
 	s.owners, s.ended = map[ownerKey]*owner{}, make(chan *scatterCall, maxScatterCalls)
 	defer func() { // The calls refer to the caller's keys.
 		for cancel(); s.calls > 0; s.calls-- {
@@ -90,9 +92,7 @@ func (s *scatter) run(ctx context.Context, pieces []piece) error {
 			if err != nil {
 				return err
 			}
-			if failure != nil {
-				setback = failure
-			}
+			setback = longer(setback, failure)
 		}
 		if setback != nil {
 			if err := s.table.client.wait(ctx, &s.retry, harmless(setback)); err != nil {
@@ -160,7 +160,7 @@ func (s *scatter) send(ctx context.Context) {
 			}
 			room := max(min(s.callsEach-busy, len(o.queue)/s.minPieces), 1)
 			n := min((len(o.queue)+room-1)/room, wire.MaxReduceRanges)
-			call := &scatterCall{owner: o, pieces: slices.Clip(o.queue[:n])}
+			call := &scatterCall{owner: o, pieces: slices.Clip(o.queue[:n]), favoured: s.tablets != nil}
 			o.queue, o.calls, s.routed, s.calls = o.queue[n:], o.calls+1, s.routed-n, s.calls+1
 			if n == 1 && len(o.queue) == 0 && !call.pieces[0].part {
 				call.spare = s.callsEach - o.calls
@@ -175,25 +175,32 @@ func (s *scatter) send(ctx context.Context) {
 }
 
 func (s *scatter) call(ctx context.Context, call *scatterCall, silence time.Duration) {
-	c, addr, began := s.table.client, call.owner.server.Addr, time.Now()
+	c, server := s.table.client, call.owner.server
+	pass, err := enter(ctx, c.gate(ctx, call.owner.tablets, server, false), server, s.began, call.favoured)
+	if err != nil {
+		call.err = err
+		s.ended <- call
+		return
+	}
+	addr, began := server.Addr, time.Now()
 	request := s.request
 	request.Spare, request.Pulses = call.spare, true
 	request.Table, request.Ranges = call.owner.tablets.Table(), make([]keys.Range, len(call.pieces))
 	for i, p := range call.pieces {
 		request.Ranges[i] = p.Range
 	}
-	call.reply, call.err = c.reduceAt(ctx, addr, &request, func(_ context.Context, silent time.Duration) error {
+	call.reply, call.err = c.reduceAt(ctx, addr, &request, &pass, func(_ context.Context, silent time.Duration) error {
 		if silent < silence && c.answers(addr) {
 			return nil
 		}
 		return errs.New(errs.Unknown, "no answer from %s in %v", addr, silent.Round(time.Second))
 	})
-	call.took = time.Since(began)
+	call.took, call.err = time.Since(began), pass.leave(ctx, call.err)
 	s.ended <- call
 }
 
 // reduceAt makes one call, whose silence begins anew with each pulse.
-func (c *Client) reduceAt(ctx context.Context, addr string, request *wire.ReduceRequest, hopeless judge) (*wire.ReduceReply, error) {
+func (c *Client) reduceAt(ctx context.Context, addr string, request *wire.ReduceRequest, pass *pass, hopeless judge) (*wire.ReduceReply, error) {
 	w := newWatch(ctx)
 	defer w.close()
 	w.start(hopeless)
@@ -208,6 +215,7 @@ func (c *Client) reduceAt(ctx context.Context, addr string, request *wire.Reduce
 		if err := w.stop(call.RecvValue(reply)); err != nil || call.Ended() {
 			return reply, err
 		}
+		_ = pass.leave(ctx, nil)
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/terntables/tern/internal/base/testkit"
 )
@@ -15,16 +16,17 @@ func TestMakingACallDoesNotWalkTheBacklog(t *testing.T) {
 		"a small part before large ones": {1, fullBytes, 1},
 	} {
 		q, w := new(queue), new(write)
-		q.waiting.push(&part{write: w, bytes: c.first})
+		push := func(p *part) { p.place.Value = p; q.waiting.Push(&p.place) }
+		push(&part{write: w, bytes: c.first})
 		for range maxPassedOver {
-			q.waiting.push(&part{write: w, bytes: c.next})
+			push(&part{write: w, bytes: c.next})
 		}
 		for range backlog {
-			q.waiting.push(&part{bytes: 1})
+			push(&part{bytes: 1})
 		}
-		made := q.take()
+		made := q.take(time.Now())
 		testkit.Equal(t, name+": parts in the call", len(made.parts), c.want)
-		testkit.Equal(t, name+": parts left", q.waiting.count, 1+maxPassedOver+backlog-c.want)
+		testkit.Equal(t, name+": parts left", q.waiting.Len(), 1+maxPassedOver+backlog-c.want)
 		if cap(made.parts) > maxPassedOver {
 			t.Errorf("%s: the call has room for %d parts", name, cap(made.parts))
 		}

@@ -10,7 +10,7 @@ import (
 
 // CreateToken returns the secret of a new token.
 func (c *Client) CreateToken(ctx context.Context, token *access.Token) (string, error) {
-	reply, err := toLeader(ctx, c, wire.CreateToken, token, once)
+	reply, err := toLeader(ctx, c, wire.CreateToken, token, atMostOnce)
 	if err != nil {
 		return "", err
 	}
@@ -28,5 +28,5 @@ func (c *Client) ListTokens(ctx context.Context) ([]access.Token, error) {
 
 // RevokeToken makes a token void.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
-	return onlyError(toLeader(ctx, c, wire.RevokeToken, &wire.TokenName{Name: name}, once))
+	return onlyError(toLeader(ctx, c, wire.RevokeToken, &wire.TokenName{Name: name}, atMostOnce))
 }

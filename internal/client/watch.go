@@ -81,38 +81,32 @@ func watched[Request, Reply any](
 	return reply, w.stop(err)
 }
 
-// answers reports whether a node is alive. All who wait for it share one probe.
+// answers reports whether a node is alive. Unless it has just been heard, all who wait for it share one probe.
 // If another process has taken its address, the calls to the former one are broken off.
 func (c *Client) answers(addr string) bool {
-	alive, _, _ := c.probing.Do(addr, func() (any, error) {
-		answered := make(chan bool, 1)
-		go func() { answered <- c.probe(addr) }()
+	record, since := c.pool.Health(addr), time.Now().Add(-probeTimeout)
+	if !record.Heard().After(since) {
 		select {
-		case alive := <-answered:
-			return alive, nil
+		case <-c.probing.DoChan(addr, func() (any, error) { return nil, c.probe(addr) }):
 		case <-time.After(probeTimeout):
-			_, distant := c.distant.Load(addr)
-			return distant, nil
 		}
-	})
-	if c.pool.CutStale(addr); alive != true {
-		c.pool.Recheck(addr) // The idle connections may all lead to a machine that has gone.
 	}
-	return alive == true
+	// A node that answers, but never quickly, may only be far away.
+	state := record.State(time.Now())
+	alive := state.Heard.After(since) || time.Since(state.Heard) < firstSilence && state.Heard.Sub(state.Quick) > firstSilence
+	if c.pool.CutStale(addr); !alive {
+		c.pool.CloseIdle(addr) // They may all lead to a machine that has gone, or through a firewall that has forgotten them.
+		c.pool.Recheck(addr)
+	}
+	return alive
 }
 
 // probe outlasts those who wait for it. An answer that is too late for them speaks for the node when they try again.
-func (c *Client) probe(addr string) (alive bool) {
+func (c *Client) probe(addr string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), firstSilence)
 	defer cancel()
-	began := time.Now()
 	_, err := wire.Describe.Call(ctx, c.pool, addr, &wire.TableName{}) // Refused at once, and in few bytes.
-	alive = err == nil || errs.KindOf(err).Refused() && !errs.Is(err, errs.Unreachable)
-	if alive && time.Since(began) > probeTimeout {
-		c.distant.Store(addr, began)
-		time.AfterFunc(firstSilence, func() { c.distant.CompareAndDelete(addr, began) })
-	}
-	return alive
+	return err
 }
 
 // judgeWrite is slow to give up, since that leaves the outcome unknown: the
@@ -122,8 +116,7 @@ func (c *Client) judgeWrite(m *locate.Map, server *locate.Server, row []byte) ju
 		if _, bounded := ctx.Deadline(); !bounded && silent >= timeout {
 			return errs.New(errs.Unknown, "no answer from %s in %v", server.Addr, timeout)
 		}
-		// In a crowd the probe waits its turn like any call.
-		if before := server.Answers.Load(); c.answers(server.Addr) || server.Answers.Load() > before {
+		if c.answers(server.Addr) {
 			return nil
 		}
 		server.Doubt()
@@ -138,7 +131,11 @@ func (c *Client) judgeWrite(m *locate.Map, server *locate.Server, row []byte) ju
 func blame(m *locate.Map, server *locate.Server, at locate.Place, err error) {
 	switch errs.KindOf(err) {
 	case errs.NotServing:
-		m.Doubt(at, server)
+		if retryAfter(err) > 0 {
+			m.DoubtSeldom(at, server)
+		} else {
+			m.Doubt(at, server)
+		}
 	case errs.Unreachable, errs.Unknown, errs.Fenced:
 		server.Doubt()
 	}

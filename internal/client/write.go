@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/client/locate"
+	"github.com/terntables/tern/internal/client/window"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
@@ -128,6 +131,9 @@ type write struct {
 	milliseconds bool // As in wire.WriteRequest.
 	entries      int
 	made         Moment
+	began        time.Time
+	favoured     bool          // Some part has been served from a line with a backlog. That is wasted unless the rest follow.
+	tied         *window.Batch // Nil, or tie.
 	wake         notify.Signal // Raised when returned needs a look.
 
 	acknowledged func(entries int) // Nil, or see Trace.
@@ -137,12 +143,8 @@ type write struct {
 	busy     lastBusy // Unlike retry's, it outlasts progress.
 	wide     bool     // An attempt has had enough small parts for relays. Those that are sent again may then be few.
 	retry    retry
-	pace     pace
 	batch    uint64  // As in wire.WriteRequest. Zero until some entries have not fitted in their part.
 	failures []error // Nil until there is one.
-
-	insistsUntil time.Time // Zero unless it is veryWide.
-	crowd        crowding
 
 	mu       sync.Mutex // Guards the two fields below.
 	queued   int        // Parts that are waiting or in calls.
@@ -154,24 +156,26 @@ type write struct {
 	byServer map[*locate.Server]*part
 	cutParts []*part // Those of byServer, in the order of their first entries.
 	small    []*part // Those of them that a relay could take.
+	ways     []way   // Of each of those.
 	parts    []*part // All that it has.
 	spare    []*part // Those that are not in use.
+	tie      window.Batch
 }
 
 type entry struct {
 	index, from, to, bytes int
-	stamped                bool  // Some put asks for the server's time.
-	direct                 bool  // It may never go through a relay.
-	relayed                uint8 // How many of its relayAttempts it has used.
+	stamped                bool // Some put asks for the server's time.
+	direct                 bool // It may never go through a relay.
+	ranOut                 bool // It has been too slow by way of a relay.
 }
 
 var writes = sync.Pool{New: func() any { return &write{byServer: map[*locate.Server]*part{}} }}
 
 func (w *write) release() {
 	w.table, w.ctx, w.caller, w.cells, w.wake = nil, nil, nil, nil, nil
-	w.refusal, w.busy, w.retry, w.pace, w.failures = nil, lastBusy{}, retry{}, pace{}, nil
-	w.options, w.acknowledged, w.wide, w.insistsUntil, w.crowd = WriteOptions{}, nil, false, time.Time{}, crowding{}
-	w.change, w.batch = nil, 0
+	w.refusal, w.busy, w.retry, w.failures = nil, lastBusy{}, retry{}, nil
+	w.options, w.acknowledged, w.wide = WriteOptions{}, nil, false
+	w.change, w.batch, w.favoured, w.tied = nil, 0, false, nil
 	if cap(w.pending) <= cell.MaxMutations {
 		writes.Put(w)
 	}
@@ -179,7 +183,7 @@ func (w *write) release() {
 
 // run returns when every entry has been acknowledged or has failed, and no queue refers to the write.
 func (w *write) run() {
-	c, began := w.table.client, time.Now()
+	w.began = time.Now()
 	var gaveUp error
 	for queued := 0; queued > 0 || len(w.pending) > 0; {
 		if gaveUp == nil && w.refusal != nil && len(w.pending) > 0 {
@@ -188,16 +192,22 @@ func (w *write) run() {
 		if gaveUp != nil {
 			w.failPending(gaveUp)
 		}
-		endTurn := func() {}
 		if len(w.pending) > 0 {
-			endTurn = c.backlog.turn(w.ctx, w.refusal, began, len(w.pending))
 			w.refusal = w.attempt()
 		}
 		queued = w.await()
-		if endTurn(); w.options.Separate {
+		if w.options.Separate {
 			gaveUp = cmp.Or[error](w.refusal, errLeftOver)
 		}
 	}
+}
+
+// backOff returns nil when it is time for another attempt, and otherwise the error to give up with.
+func (w *write) backOff() error {
+	if pushedBack(w.refusal) && !w.options.Patient {
+		return w.refusal
+	}
+	return w.table.client.wait(w.ctx, &w.retry, w.refusal)
 }
 
 var errLeftOver = errs.New(errs.Busy, "not sent, because it could not share a call with the writes before it")
@@ -227,6 +237,16 @@ func (w *write) withdraw() {
 	}
 }
 
+// favour lets the parts that still wait go first.
+func (w *write) favour() {
+	for i := 0; i < len(w.parts) && !w.favoured; i++ {
+		if p := w.parts[i]; p.queue != nil {
+			p.queue.favour(p)
+		}
+	}
+	w.favoured = true
+}
+
 // collect settles the parts that have come back, and counts those that have not.
 func (w *write) collect() (queued int) {
 	spare, pending := len(w.spare), len(w.pending)
@@ -252,7 +272,7 @@ func (w *write) admit(entries []int) {
 		w.entries = w.cells.Len()
 	}
 	for i, from := 0, 0; i < w.entries; i++ {
-		e := entry{index: i, from: from, to: from + 1}
+		e := entry{index: i, from: from, to: from + 1, direct: w.table.client.options.Follower != 0} // A share names no follower.
 		if entries != nil {
 			e.to = from + entries[i]
 		}
@@ -267,7 +287,7 @@ func (w *write) admit(entries []int) {
 
 // measure sets e.bytes, and checks all that does not depend on the schema.
 func (w *write) measure(e *entry) error {
-	if n := e.to - e.from; n < 1 || n > cell.MaxMutations {
+	if n := e.to - e.from; n < 1 || n > cell.MaxMutations && w.table.client.options.Follower == 0 {
 		return errs.New(errs.Invalid, "the write has %d mutations: give 1 to %d", n, cell.MaxMutations)
 	}
 	if int64(w.cells.Size()) > block.MaxHeldBytes {
@@ -275,7 +295,9 @@ func (w *write) measure(e *entry) error {
 	}
 	row := w.cells.Row(e.from)
 	var c cell.Cell
-	for i := e.from; i < e.to; i++ {
+	checked, rest := w.cells.Representatives(e.from, e.to)
+	e.bytes = rest
+	for i := e.from; i < checked; i++ {
 		w.cells.Cell(i, &c)
 		e.stamped, e.direct = e.stamped || c.NeedsStamp(), e.direct || !wire.Relayable(&c)
 		switch e.bytes += c.Size(); {
@@ -337,6 +359,10 @@ func (w *write) attempt() (refusal error) {
 // write's own goroutine makes a call that has only its part.
 func (w *write) enqueue() {
 	width := max(len(w.cutParts)-w.chooseRelays(), w.options.Width)
+	if w.tied == nil && len(w.cutParts) > 1 && !w.options.Separate {
+		w.tied = &w.tie
+		w.tie.Reset(len(w.cutParts))
+	}
 	w.mu.Lock()
 	w.queued += len(w.cutParts)
 	sole := w.queued == 1 && len(w.returned) == 0 && len(w.pending) == 0
@@ -347,8 +373,8 @@ func (w *write) enqueue() {
 		if p.queue != nil { // It has gone with an earlier one to its relay.
 			continue
 		}
-		if p.via.insists && p.via.soon || w.holdsBack(p) {
-			p.finish(nil, errRelayLater)
+		if p.via.waits {
+			p.finish(nil, errNoRelay)
 			continue
 		}
 		p.width = width
@@ -363,11 +389,19 @@ func (w *write) enqueue() {
 	}
 }
 
+// longer returns the refusal that asks for the longer wait. Either may be nil. It is called for each entry, and allocates nothing.
 func longer(a, b error) error {
-	if a == nil || b != nil && errs.From(b).RetryAfter > errs.From(a).RetryAfter {
+	if a == nil || b != nil && !isPaced(b) && (isPaced(a) || retryAfter(b) > retryAfter(a)) {
 		return b
 	}
 	return a
+}
+
+func retryAfter(err error) time.Duration {
+	if e, ok := errors.AsType[*errs.Error](err); ok {
+		return e.RetryAfter
+	}
+	return 0
 }
 
 // route sets w.servers. It returns an error if some entry has no server.
@@ -413,7 +447,8 @@ func (w *write) cut(m *locate.Map) {
 		}
 		p := w.byServer[server]
 		if p == nil {
-			p = w.newPart(destination{tablets: m, server: server, milliseconds: w.milliseconds})
+			p = w.newPart(destination{tablets: m, server: server, milliseconds: w.milliseconds, background: admit.IsBackground(w.ctx)})
+			p.follower = w.table.client.options.Follower
 			w.byServer[server], w.cutParts = p, append(w.cutParts, p)
 		}
 		p.add(e)
@@ -442,25 +477,14 @@ func (w *write) newPart(to destination) *part {
 // settle fails the entries of a part that failed, and makes pending again those that
 // were refused for now or did not fit.
 func (w *write) settle(p *part) {
-	if again := p.err == errRelayAgain; again || p.err == errNotRelayed { //nolint:errorlint // They are never wrapped.
-		for _, e := range p.entries {
-			switch {
-			case !again:
-				e.relayed = relayAttempts
-			case p.via.insists && e.relayed == relayAttempts-1:
-				w.refusal = longer(w.refusal, errRelayLater)
-			default:
-				e.relayed++
-			}
-			w.pending = append(w.pending, e)
-		}
-		if w.pending = append(w.pending, p.overflow...); again && w.crowd.joined() {
-			w.pace.shares++
-		}
+	if p.via.relay != nil && w.settleShare(p) {
 		return
 	}
-	w.pace.noteDial(p.err)
-	w.endDetour(p)
+	if p.err == nil && p.wasChosen() {
+		w.favour()
+	} else if p.err != nil && p.call != nil && p.call.room.paced.Load() {
+		p.err = paced(p.err)
+	}
 	refused := 0
 	misdirected := false
 	for i := 0; i < len(p.entries) && (p.err != nil || p.failures != nil); i++ {
@@ -476,9 +500,7 @@ func (w *write) settle(p *part) {
 			blame(p.tablets, p.server, locate.Place{Key: w.cells.Row(e.from)}, err)
 		}
 		if errs.KindOf(err).Retryable() {
-			if !errs.Is(err, errs.Busy) { // Its row may have moved.
-				e.relayed = 0
-			}
+			e.ranOut = e.ranOut && errs.Is(err, errs.Busy) // Otherwise its row may have moved.
 			w.pending = append(w.pending, e)
 			w.refusal = longer(w.refusal, err)
 			refused++
@@ -488,9 +510,6 @@ func (w *write) settle(p *part) {
 		}
 	}
 	w.pending = append(w.pending, p.overflow...)
-	if refused > 0 && w.crowd.joined() {
-		w.pace.shares++
-	}
 	if refused < len(p.entries) {
 		w.retry = retry{}
 	}

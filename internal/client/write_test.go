@@ -150,7 +150,7 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 			if refused.Swap(true) {
 				return nil
 			}
-			return &errs.Error{Kind: errs.Busy, RetryAfter: 3 * time.Second}
+			return &errs.Error{Kind: errs.Busy, RetryAfter: 3 * time.Second, Tell: true}
 		}
 		failures := table.Write(t.Context(), puts("a", "v"), nil)
 		if len(failures) != 1 || !errs.Is(failures[0], errs.Busy) || errs.From(failures[0]).RetryAfter != 3*time.Second {

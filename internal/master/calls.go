@@ -3,6 +3,8 @@ package master
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -10,9 +12,12 @@ import (
 	"github.com/terntables/tern/internal/master/balancer"
 	"github.com/terntables/tern/internal/master/checker"
 	"github.com/terntables/tern/internal/master/clustertime"
+	"github.com/terntables/tern/internal/master/erasure"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/monitor"
 	"github.com/terntables/tern/internal/master/offsitemgr"
+	"github.com/terntables/tern/internal/master/replicas"
+	"github.com/terntables/tern/internal/master/streams"
 	"github.com/terntables/tern/internal/master/tables"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -60,7 +65,9 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.DeleteBackup, tablesOf, (*tables.Manager).DeleteBackup)
 	handle(m, calls, wire.RestoreTable, tablesOf, (*tables.Manager).RestoreTable)
 
+	handle(m, calls, wire.ListDrops, func(l *leader) *erasure.Eraser { return l.eraser }, (*erasure.Eraser).ListDrops)
 	m.handleOffsiteCalls(calls)
+	m.handleStreamCalls(calls)
 
 	balancerOf := func(l *leader) *balancer.Balancer { return l.balancer }
 	handle(m, calls, wire.Split, balancerOf, (*balancer.Balancer).Split)
@@ -71,9 +78,25 @@ func (m *master) handleCalls(calls *rpc.Server) {
 
 	watcherOf := func(l *leader) *monitor.Watcher { return l.watcher }
 	handle(m, calls, monitor.GetOverview, watcherOf, (*monitor.Watcher).Overview)
+	handle(m, calls, wire.GetTop, watcherOf, (*monitor.Watcher).Top)
 	handle(m, calls, monitor.GetHeat, watcherOf, (*monitor.Watcher).Heat)
 	handle(m, calls, monitor.GetEvents, watcherOf, (*monitor.Watcher).ListEvents)
 	handle(m, calls, monitor.GetTablets, watcherOf, (*monitor.Watcher).Tablets)
+}
+
+func (m *master) handleStreamCalls(calls *rpc.Server) {
+	streamsOf := func(l *leader) *streams.Manager { return l.streams }
+	handle(m, calls, wire.EnableStream, streamsOf, (*streams.Manager).Enable)
+	handle(m, calls, wire.DisableStream, streamsOf, (*streams.Manager).Disable)
+	handle(m, calls, wire.WatchStream, streamsOf, (*streams.Manager).Watch)
+	handle(m, calls, wire.ReportReplica, streamsOf, (*streams.Manager).Report)
+
+	replicasOf := func(l *leader) *replicas.Manager { return l.replicas }
+	handle(m, calls, wire.GetReplica, replicasOf, (*replicas.Manager).Get)
+	handle(m, calls, wire.ClaimReplica, replicasOf, (*replicas.Manager).Claim)
+	handle(m, calls, wire.AdvanceReplica, replicasOf, (*replicas.Manager).Advance)
+	handle(m, calls, wire.Promote, replicasOf, (*replicas.Manager).Promote)
+	handle(m, calls, wire.Consistency, replicasOf, (*replicas.Manager).Consistency)
 }
 
 func (m *master) handleOffsiteCalls(calls *rpc.Server) {
@@ -92,12 +115,12 @@ func (m *master) handleOffsiteCalls(calls *rpc.Server) {
 var worksWithoutStores = []string{
 	string(wire.GetStatus), string(wire.Check), string(wire.Drain), string(wire.ForgetStore), string(wire.ForgetDisk), string(wire.AcceptLoss),
 	string(wire.RemoveMaster), string(wire.ConfirmRecovery), string(wire.ClaimBucket), string(wire.ConfirmTime),
-	string(monitor.GetOverview), string(monitor.GetHeat), string(monitor.GetEvents), string(monitor.GetTablets),
+	string(monitor.GetOverview), string(monitor.GetHeat), string(monitor.GetEvents), string(monitor.GetTablets), string(wire.GetTop),
 }
 
 // awaitsFounding has the calls that would be answered wrongly, or undone, while a cluster has yet to get the records of an off-site point.
 var awaitsFounding = []string{
-	string(wire.CreateTable), string(wire.DropTable), string(wire.ListTables),
+	string(wire.CreateTable), string(wire.DropTable), string(wire.ListTables), string(wire.ClaimReplica),
 	string(wire.CreateToken), string(wire.ListTokens), string(wire.RevokeToken),
 	string(wire.GetSettings), string(wire.SetSettings), string(wire.ChangeSettings),
 }
@@ -107,13 +130,14 @@ var awaitsFounding = []string{
 func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.Method[Request, Reply],
 	part func(*leader) Part, f func(Part, context.Context, *Request) (*Reply, error),
 ) {
-	method.HandleLong(calls, func(ctx context.Context, request *Request) (*Reply, error) {
+	method.HandleLong(calls, func(ctx context.Context, request *Request) (_ *Reply, err error) {
 		l := m.leading.Load()
 		if l == nil {
 			return nil, cmp.Or[error](m.hold.Refuse(request), errs.New(errs.NotServing, "%s is not the leading master", m.Name))
 		}
 		ctx, cancel := lead.Within(ctx, l.Ctx)
 		defer cancel()
+		defer func() { err = l.explained(err) }()
 		if !slices.Contains(worksWithoutStores, string(method)) {
 			if err := m.files.CheckRecords(ctx); err != nil {
 				return nil, err
@@ -152,9 +176,22 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 	})
 }
 
+// explained says why a call was cancelled, if that was for the end of the term. The error keeps its kind.
+func (l *leader) explained(err error) error {
+	if l.Ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	told := errs.From(err)
+	told.Message = fmt.Sprintf("%s stopped leading during the call (%v): %s", l.master.Name, context.Cause(l.Ctx), told.Message)
+	return told
+}
+
 func (l *leader) check(ctx context.Context, _ *rpc.None) (*wire.CheckReply, error) {
 	restoring := l.offsite.AwaitFoundingTables(ctx) != nil
 	reply, err := checker.Run(ctx, l.serverMgr, l.assigner, l.replicationMgr, l.time)
+	if err == nil {
+		l.alarms.damagedFiles.Store(int64(reply.Unreadable))
+	}
 	if err == nil && restoring {
 		reply.Problems = append(reply.Problems, "a restore from an off-site copy may have yet to make its tables: tern offsite status says more")
 	}

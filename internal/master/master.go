@@ -8,7 +8,7 @@
 //
 // The loops are in the packages inside this one. From the bottom up: lead has what they
 // share; clustertime keeps the time of day;
-// servermgr knows the servers, and fences the dead; partition finds those that are as good
+// servermgr knows the servers, and fences the dead; detector finds those that are as good
 // as dead; assign gives tablets to servers, and balancer rearranges them; tables makes
 // and drops tables and backups; filegc deletes files; and checker is tern check.
 package master
@@ -28,18 +28,23 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/health"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/cluster/discovery"
 	"github.com/terntables/tern/internal/master/assign"
 	"github.com/terntables/tern/internal/master/balancer"
 	"github.com/terntables/tern/internal/master/clustertime"
+	"github.com/terntables/tern/internal/master/detector"
+	"github.com/terntables/tern/internal/master/droplog"
+	"github.com/terntables/tern/internal/master/erasure"
 	"github.com/terntables/tern/internal/master/filegc"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/monitor"
 	"github.com/terntables/tern/internal/master/offsitemgr"
-	"github.com/terntables/tern/internal/master/partition"
+	"github.com/terntables/tern/internal/master/replicas"
 	"github.com/terntables/tern/internal/master/servermgr"
+	"github.com/terntables/tern/internal/master/streams"
 	"github.com/terntables/tern/internal/master/tables"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/kv"
@@ -47,6 +52,7 @@ import (
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/observe/event"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/heartbeat"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/disk"
@@ -97,6 +103,7 @@ type Config struct {
 	CollectEvery time.Duration // The least time between two rounds of collection.
 	LostAfter    time.Duration // How long a storage node may be away before others take its place.
 	BucketHold   time.Duration // See filegc.DefaultHold.
+	SiftFrom     int           // See filegc.DefaultSiftFrom.
 	// Bucket, unless it is empty, is the URL under which the cluster is to keep sorted files.
 	Bucket string
 	// Place differs between this master and one that runs on a copy of its records: see datadir.Place.
@@ -113,6 +120,8 @@ type master struct {
 	files   *files.Client
 	catalog *catalog.Client
 	late    *late.Guard
+	servers *registry.Mirror[registry.Server]
+	meter   health.Meter
 	leading atomic.Pointer[leader]
 	fences  atomic.Int64 // Of servers that had not been told to stop, in all its terms.
 	events  event.Log
@@ -131,17 +140,22 @@ type leader struct {
 
 	time           *clustertime.Service
 	serverMgr      *servermgr.Manager
+	detector       *detector.Detector
 	assigner       *assign.Assigner
 	balancer       *balancer.Balancer
 	tables         *tables.Manager
 	replicationMgr *replication.Manager
 	collector      *filegc.Collector
+	eraser         *erasure.Eraser
 	offsite        *offsitemgr.Manager
+	streams        *streams.Manager
+	replicas       *replicas.Manager
 	watcher        *monitor.Watcher
 
-	settingsTurn chan struct{}             // Held, by sending, for a call to etcd about them.
-	drainTurn    chan struct{}             // Likewise, while a drain is judged and marked.
-	removalTurn  chan struct{}             // Likewise, while a master is judged and removed.
+	settingsTurn chan struct{} // Held, by sending, for a call to etcd about them.
+	drainTurn    chan struct{} // Likewise, while a drain is judged and marked.
+	removalTurn  chan struct{} // Likewise, while a master is judged and removed.
+	alarms       alarms
 	allServed    atomic.Pointer[time.Time] // When a status last found no tablet unserved.
 }
 
@@ -151,6 +165,7 @@ func Run(ctx context.Context, c Config) error {
 	c.CollectEvery = cmp.Or(c.CollectEvery, DefaultCollectEvery)
 	c.LostAfter = cmp.Or(c.LostAfter, DefaultLostAfter)
 	c.BucketHold = cmp.Or(c.BucketHold, filegc.DefaultHold)
+	c.SiftFrom = cmp.Or(c.SiftFrom, filegc.DefaultSiftFrom)
 	c.Clock = clock.OrProcess(c.Clock)
 	m := &master{Config: c}
 	m.Log = m.events.Tap(c.Log, c.Name)
@@ -162,8 +177,9 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	m.handleCalls(&calls)
-	control.HandleReach(&calls, m.Pool)
-	partition.HandleLatency(&calls, m.Registry)
+	heartbeat.HandleReach(&calls, m.Pool)
+	heartbeat.Handle(&calls, &m.meter)
+	detector.HandleLatency(&calls, m.Registry)
 	control.HandleRevoke(&calls, c.Keyring)
 	handIn := m.bearWitness(ctx, &calls)
 	m.export(&calls)
@@ -171,6 +187,8 @@ func Run(ctx context.Context, c Config) error {
 	defer running.Wait()
 	running.Go(handIn)
 	running.Go(func() { c.Serve(ctx, &calls) })
+	running.Go(func() { m.meter.Run(ctx, nil) })
+	running.Go(func() { m.newDetector(m.servers).WatchLeader(ctx, m.Registry, m.Addr, m.Log) })
 	running.Go(func() { m.watchTimeline(ctx) })
 	running.Go(func() { m.keepPlaceNoted(ctx) })
 	if c.Ready != nil {
@@ -201,9 +219,8 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		func() error { return m.noteBoot(ctx) },
 		func() (err error) { m.catalog, err = catalog.NewClient(ctx, m.Registry, m.Pool); return err },
 		func() (err error) {
-			servers, err := m.Registry.MirrorServers(ctx)
-			if err == nil {
-				m.late = discovery.NewGuard(calls, servers, m.Pool, m.files.HasNodeAt)
+			if m.servers, err = m.Registry.MirrorServers(ctx); err == nil {
+				m.late = discovery.NewGuard(calls, m.servers, m.Pool, m.files.HasNodeAt)
 			}
 			return err
 		},
@@ -211,7 +228,7 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 			inDoubt := func() bool { return m.doubt.Load() != nil || m.files.Unvouched() }
 			timeline := discovery.Timeline{Check: m.files.CheckRecords, Successor: m.files.CheckSuccessor, InDoubt: inDoubt}
 			timeline.Anchor = m.files.AnchorTable
-			_, err := discovery.Register(ctx, calls, m.Registry, m.catalog, m.Pool, timeline)
+			_, err := discovery.Register(ctx, calls, m.Registry, m.catalog, m.Pool, m.servers, timeline)
 			return err
 		},
 	)
@@ -219,6 +236,10 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		return err
 	}
 	return m.refuseSharedBucket(ctx)
+}
+
+func (m *master) newDetector(servers *registry.Mirror[registry.Server]) *detector.Detector {
+	return &detector.Detector{Pool: m.Pool, Files: m.files, Meter: &m.meter, Servers: servers}
 }
 
 // watchTimeline keeps m.doubt up to date until ctx ends.
@@ -320,6 +341,15 @@ func (m *master) stand(ctx context.Context) error {
 		Ctx: ctx, Registry: m.Registry, AsLeader: term, Catalog: m.catalog, Files: m.files, Pool: m.Pool, Addr: m.Addr, Log: m.Log,
 	}}
 	l.settingsTurn, l.drainTurn, l.removalTurn = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	l.detector = m.newDetector(servers)
+	l.Go(func() {
+		l.detector.WatchServers(ctx, func() *servermgr.Manager {
+			if m.leading.Load() != l {
+				return nil
+			}
+			return l.serverMgr
+		})
+	})
 	if err := l.readSettings(ctx); err != nil {
 		return err
 	}
@@ -350,22 +380,25 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 		return ""
 	})
 	l.Go(func() {
-		if blind := partition.Watch(l.serverMgr, l.master.Name); blind {
+		if blind := l.detector.WatchCuts(l.serverMgr, l.master.Name); blind {
 			l.resign(errBlind)
 		}
 	})
 	l.Go(func() {
-		if slow := partition.WatchLatency(l.serverMgr, l.master.Name); slow {
+		if slow := detector.WatchLatency(l.serverMgr, l.master.Name); slow {
 			l.resign(errSlow)
 		}
 	})
 	l.assigner = assign.Start(l.Term, l.serverMgr)
 	l.balancer = balancer.Start(l.Term, l.serverMgr, l.assigner)
-	l.tables = tables.Start(l.Term, l.serverMgr, l.assigner)
+	drops := droplog.Start(l.Term, droplog.MaxBytes)
+	l.tables = tables.Start(l.Term, l.serverMgr, l.assigner, drops)
+	l.streams = streams.Start(l.Term, l.serverMgr, l.tables)
+	l.replicas = replicas.Start(l.Term, l.tables, l.streams)
 	l.replicationMgr = replication.New(l.AsLeader, l.Files, l.master.LostAfter, l.serverMgr.Draining, l.Log)
 	l.Go(func() { l.replicationMgr.Run(l.Ctx) })
 	l.collector = filegc.Start(l.Term, l.serverMgr, l.replicationMgr, filegc.Config{
-		Pause: l.master.CollectEvery, Boot: l.master.boot(), Hold: l.master.BucketHold, Compactions: l.tables.Compactions, Purged: l.tables.Purged,
+		Pause: l.master.CollectEvery, Boot: l.master.boot(), Hold: l.master.BucketHold, SiftFrom: l.master.SiftFrom,
 	})
 	l.offsite = offsitemgr.Start(l.Term, offsitemgr.Config{
 		Servers: l.serverMgr, Assigner: l.assigner, Tables: l.tables, Collector: l.collector, Clock: l.master.Clock, ReadSettings: l.readSettings,
@@ -373,11 +406,14 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 			return l.Registry.NotePlace(ctx, l.master.Name, l.master.Place)
 		},
 	})
+	l.eraser = erasure.Start(l.Term, erasure.Config{
+		Drops: drops, Servers: l.serverMgr, Tables: l.tables, Collector: l.collector, Replication: l.replicationMgr, Offsite: l.offsite,
+	})
 	l.Repeat("reading the settings", settingsEvery, l.readSettings)
 
 	l.allServed.Store(new(time.Now()))
 	l.watcher = monitor.New(monitor.Config{
-		Term: l.AsLeader, Pool: l.Pool, Catalog: l.Catalog, Servers: servers.All, Events: &l.master.events, Log: l.Log,
+		Term: l.AsLeader, Pool: l.Pool, Catalog: l.Catalog, Servers: servers.All, Pulse: l.serverMgr.TakePulse, Events: &l.master.events, Log: l.Log,
 		Status: func(ctx context.Context) (*wire.Status, error) { return l.statusWith(ctx, l.replicationMgr.Glance) },
 	})
 	l.Go(func() { l.watcher.Run(l.Ctx, l.Note) })

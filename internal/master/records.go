@@ -12,6 +12,7 @@ var changesRecords = []string{
 	string(wire.CreateTable), string(wire.AlterTable), string(wire.DropTable), string(wire.CreateToken), string(wire.RevokeToken),
 	string(wire.CreateBackup), string(wire.ExpireBackup), string(wire.DeleteBackup), string(wire.RestoreTable),
 	string(wire.StartOffsite), string(wire.StopOffsite), string(wire.RestoreFromPoint), string(wire.ReleaseSources),
+	string(wire.EnableStream), string(wire.DisableStream), string(wire.ClaimReplica), string(wire.AdvanceReplica), string(wire.Promote),
 	string(wire.SetSettings), string(wire.ChangeSettings), string(wire.ChangeInstances),
 	string(wire.ForgetStore), string(wire.ForgetDisk), string(wire.AcceptLoss), string(wire.ConfirmRecovery), string(wire.ClaimBucket),
 }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
-	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/heartbeat"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -62,11 +62,11 @@ func (l *leader) missedByServers(ctx context.Context, servers []registry.Server,
 	if len(addrs) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, control.ReachTimeout+answerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, heartbeat.ReachTimeout+answerTimeout)
 	defer cancel()
 	missed := map[string]string{}
 	replies := parallel.Map(max(len(servers), 1), servers, func(server registry.Server) []bool {
-		silent, err := control.CallReach(ctx, l.Pool, server.Addr, addrs)
+		silent, err := heartbeat.CallReach(ctx, l.Pool, server.Addr, addrs)
 		if err != nil {
 			return nil
 		}

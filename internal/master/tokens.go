@@ -33,7 +33,7 @@ func (l *leader) createToken(ctx context.Context, token *access.Token) (*wire.Se
 	if schema.CheckTableName(token.Name) != nil {
 		return nil, errs.New(errs.Invalid, "bad name %.64q for a token: use what would do for a table", token.Name)
 	}
-	tables := slices.Concat(token.Read, token.Write, token.Admin)
+	tables := slices.Concat(token.Read, token.Write, token.Follow, token.Admin)
 	if len(tables) == 0 && !token.Monitor || len(tables) > maxGrants {
 		return nil, errs.New(errs.Invalid, "a token needs 1 to %d rights, and this one has %d", maxGrants, len(tables))
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,19 +20,22 @@ import (
 // Call is the caller's end of a call in progress. One goroutine may Send while
 // another receives. Cancelling the call's context interrupts both.
 type Call struct {
-	ctx   context.Context
-	pool  *Pool
-	addr  string
-	conn  *conn
-	stop  func() bool // Stops watching ctx.
-	ended bool        // The handler has returned.
-	sent  atomic.Bool // Data frames went out, which the handler may not have read.
-	spent bool        // The node is closing the connection.
-	lone  bool        // The connection was made for this call, and is not worth keeping: see Rare.
+	ctx  context.Context
+	pool *Pool
+	addr string
+	conn *conn
+	// method is empty for the pool's own calls.
+	method string
+	began  time.Time
+	stop   func() bool // Stops watching ctx.
+	ended  bool        // The handler has returned.
+	sent   atomic.Bool // Data frames went out, which the handler may not have read.
+	spent  bool        // The node is closing the connection.
+	lone   bool        // The connection was made for this call, and is not worth keeping: see Rare.
 
-	tracing      tracing                // Zero if the call is not traced.
-	answersAhead int                    // To calls of InTimeline and Label, which are yet to be read.
-	found        atomic.Pointer[ending] // By a trace, which then closes the connection.
+	tracing      tracing     // Zero if the call is not traced.
+	answersAhead int         // To calls of InTimeline and Label, which are yet to be read.
+	still        atomic.Bool // A trace has found that the connection stands still, and closed it.
 }
 
 type rareKey struct{}
@@ -44,6 +48,9 @@ func Rare(ctx context.Context) context.Context { return context.WithValue(ctx, r
 func (p *Pool) open(ctx context.Context, addr, method string, request any) (*Call, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, errs.New(errs.Unreachable, "not sent to %s: %w", addr, err)
+	}
+	if err := p.refuseDeparted(addr); err != nil {
+		return nil, err
 	}
 	c, err := p.get(ctx, addr, method)
 	if err == nil && p.greets && c.calls == 0 {
@@ -61,9 +68,10 @@ func (p *Pool) open(ctx context.Context, addr, method string, request any) (*Cal
 func (p *Pool) begin(ctx context.Context, addr string, c *conn, method string, request any) (*Call, error) {
 	c.resets.Store(!ofNode(method))
 	call := p.newCall(ctx, addr, c)
+	call.method = method
 	call.lone = c.calls == 0 && ctx.Value(rareKey{}) != nil
 	err := call.sayTimeline(method)
-	if err == nil && c.traces(method) {
+	if err == nil && c.traces(method) && ctx.Value(untracedKey{}) == nil {
 		err = call.beTraced()
 	}
 	if err == nil {
@@ -97,7 +105,7 @@ func (p *Pool) greet(ctx context.Context, addr string, c *conn) error {
 }
 
 func (p *Pool) newCall(ctx context.Context, addr string, c *conn) *Call {
-	return &Call{ctx: ctx, pool: p, addr: addr, conn: c, stop: context.AfterFunc(ctx, c.abandon)}
+	return &Call{ctx: ctx, pool: p, addr: addr, conn: c, began: time.Now(), stop: context.AfterFunc(ctx, c.abandon)}
 }
 
 func (c *Call) writeCall(method string, request any) error {
@@ -108,7 +116,7 @@ func (c *Call) writeCall(method string, request any) error {
 	payload := requestBuffers.Get().(*bytes.Buffer)
 	payload.Reset()
 	head := binary.LittleEndian.AppendUint64(payload.AvailableBuffer(), uint64(timeout))
-	payload.Write(append(append(head, byte(len(method))), method...))
+	payload.Write(appendHead(c.ctx, append(append(head, byte(len(method))), method...), request))
 	codec.MarshalTo(payload, request)
 	c.conn.calls++
 	err := c.conn.writeFrame(frameCall, payload.Bytes())
@@ -147,6 +155,7 @@ func (c *Call) Recv() ([]byte, error) {
 	if err != nil {
 		return nil, c.broken(err)
 	}
+	c.conn.endpoint.hear(c.began)
 	switch t {
 	case frameData:
 		return payload, nil
@@ -163,6 +172,9 @@ func (c *Call) Recv() ([]byte, error) {
 		}
 		if remote.Kind == errs.NotServing || remote.Kind == errs.Unimplemented {
 			c.pool.Misdirected(c.addr)
+		}
+		if located := c.pool.located.Load(); remote.Kind == errs.Unimplemented && located != nil && slices.Contains(*located, c.method) {
+			return nil, errs.New(errs.Unreachable, "%s is no longer a table server: %v", c.addr, remote)
 		}
 		return nil, remote
 	}

@@ -3,8 +3,11 @@ package rpc
 import (
 	"context"
 	"errors"
+	"maps"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -13,7 +16,27 @@ const (
 	// it as much as dozens of calls, and after an outage thousands of callers come at once.
 	// If each dialled, all would time out and dial again, and the node do nothing else.
 	maxDials = 16
+	// A client tries again to dial so many nodes a second. With a zone down and thousands
+	// of writers, more would take the cores and the network that the recovery needs.
+	redialsPerS = 100
+	redialBurst = 32
 )
+
+// redials is the token bucket of a client's dials to nodes whose last dial failed. The zero value is ready.
+type redials struct {
+	tokens *rate.Limiter
+	at     map[string]time.Time // When each has its token.
+}
+
+func (r *redials) failed(addr string, now time.Time) {
+	if r.tokens == nil {
+		r.tokens, r.at = rate.NewLimiter(redialsPerS, redialBurst), map[string]time.Time{}
+	}
+	maps.DeleteFunc(r.at, func(_ string, at time.Time) bool { return !at.After(now) })
+	if _, has := r.at[addr]; !has {
+		r.at[addr] = now.Add(r.tokens.ReserveN(now, 1).DelayFrom(now))
+	}
+}
 
 // queue is the calls to one node that have found no idle connection. Each dials
 // in its turn, but takes one that another call has done with if that comes first: a lost
@@ -25,6 +48,8 @@ type queue struct {
 	// failed ends when a dial has, which spares the others trying in turn.
 	failed context.Context
 	fail   context.CancelCauseFunc
+	// departed is closed to end the waits for a dial too.
+	departed chan struct{}
 }
 
 // offer reports whether a call has taken c. The queue may be nil.
@@ -42,13 +67,19 @@ func (q *queue) offer(c *conn) bool {
 
 // await returns a connection that is new, or has only just been used.
 func (p *Pool) await(ctx context.Context, addr, method string) (*conn, error) {
-	q := p.join(addr)
+	q, redialAt := p.join(addr)
 	defer p.leave(addr, q)
 	wanted, cancel := context.WithCancel(ctx)
 	defer cancel()
 	turns, failed, own := q.turns, q.failed.Done(), make(chan dialled)
+	var token <-chan time.Time
+	if wait := time.Until(redialAt); wait > 0 && !ofNode(method) {
+		turns, token = nil, time.After(wait)
+	}
 	for {
 		select {
+		case <-token:
+			turns = q.turns
 		case turns <- struct{}{}:
 			turns, failed = nil, nil
 			p.mu.Lock()
@@ -62,6 +93,8 @@ func (p *Pool) await(ctx context.Context, addr, method string) (*conn, error) {
 				return c, nil
 			}
 			_ = c.Close()
+		case <-q.departed:
+			return nil, errDeparted
 		case <-failed:
 			return nil, context.Cause(q.failed)
 		case <-ctx.Done():
@@ -81,7 +114,11 @@ func (p *Pool) dialFor(wanted context.Context, addr, method string, q *queue, ow
 	defer func() { <-q.turns }()
 	c, err := p.dial(context.WithoutCancel(wanted), addr)
 	if err != nil {
+		if p.mu.Lock(); q.failed.Err() == nil && !ofNode(method) {
+			p.redials.failed(addr, time.Now())
+		}
 		q.fail(err)
+		p.mu.Unlock()
 	}
 	select {
 	case own <- dialled{c, err}:
@@ -94,17 +131,17 @@ func (p *Pool) dialFor(wanted context.Context, addr, method string, q *queue, ow
 	}
 }
 
-func (p *Pool) join(addr string) *queue {
+func (p *Pool) join(addr string) (_ *queue, redialAt time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	q := p.queues[addr]
 	if q == nil || q.failed.Err() != nil {
-		q = &queue{turns: make(chan struct{}, maxDials), freed: make(chan *conn)}
+		q = &queue{turns: make(chan struct{}, maxDials), freed: make(chan *conn), departed: make(chan struct{})}
 		q.failed, q.fail = context.WithCancelCause(context.Background())
 		p.queues[addr] = q
 	}
 	q.calls++
-	return q
+	return q, p.redials.at[addr]
 }
 
 func (p *Pool) leave(addr string, q *queue) {

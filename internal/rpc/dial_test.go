@@ -3,8 +3,10 @@ package rpc
 import (
 	"context"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,6 +98,44 @@ func TestASlowDialHoldsUpNoCallWhileOtherConnectionsComeFree(t *testing.T) {
 		time.Sleep(dialTimeout)
 		if crowd(pool, 2); n.dials.Load() != 2 {
 			t.Errorf("%d dials were made: the second's connection should have been kept", n.dials.Load())
+		}
+	})
+}
+
+// deadZone refuses every dial.
+type deadZone struct {
+	Network
+	dials atomic.Int32
+}
+
+func (z *deadZone) Dial(context.Context, string) (net.Conn, error) {
+	z.dials.Add(1)
+	return nil, syscall.ECONNREFUSED
+}
+
+func TestAClientRedialsDeadNodesAtOnePaceHoweverManyTheyAre(t *testing.T) {
+	const lasts, nodes = 10 * time.Second, 200
+	synctest.Test(t, func(t *testing.T) {
+		zone := new(deadZone)
+		pool := NewPool(zone)
+		defer pool.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), lasts)
+		defer cancel()
+		var callers sync.WaitGroup
+		for node := range nodes {
+			callers.Go(func() {
+				tries := 0
+				for ; ctx.Err() == nil; tries++ {
+					_, _ = Method[None, None]("write").Call(ctx, pool, strconv.Itoa(node), &None{})
+					time.Sleep(2 * time.Millisecond)
+				}
+				if tries < 4 {
+					t.Errorf("node %d was tried %d times", node, tries)
+				}
+			})
+		}
+		if callers.Wait(); int(zone.dials.Load()) > nodes+redialBurst+int(lasts.Seconds())*redialsPerS {
+			t.Errorf("it dialled %d times", zone.dials.Load())
 		}
 	})
 }

@@ -14,6 +14,8 @@ type Guarded interface {
 	// OfNode returns nil if the caller is a node. It is asked before a call that
 	// only nodes make has been read.
 	OfNode() error
+	// Caller says whose share of the cores a call is to have, before it is decoded. It grants no right.
+	Caller() access.Caller
 	// Authorize is asked before any handler runs, and returns the handler's context.
 	Authorize(ctx context.Context, method string, request any) (context.Context, error)
 	// Admitted reports whether the caller would still be let in. It is asked while a
@@ -55,9 +57,12 @@ func (s *session) authorize(ctx context.Context, method string, request any) (co
 	if guard, ok := s.Conn.(Guarded); ok {
 		ctx, err := guard.Authorize(ctx, method, request)
 		if err == nil {
-			s.token = access.CallerOf(ctx).Identity()
+			caller := access.CallerOf(ctx)
+			s.token = caller.Identity()
+			s.trace.About(request, caller.Name())
 		}
 		return ctx, err
 	}
+	s.trace.About(request, "")
 	return ctx, nil
 }

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/terntables/tern/internal/base/health"
 )
 
 // An address does not stay with one process. A name can resolve to another node for a while, and a node can return
@@ -32,12 +34,15 @@ type endpoints struct {
 	mu     sync.Mutex
 	byAddr map[string]*endpoint // While any connection to the address is open.
 	dials  uint64
+	// records outlast the connections, for a while.
+	records map[string]*health.Record
 }
 
 // endpoint is what is known of one address. endpoints.mu guards it.
 type endpoint struct {
-	addr  string
-	conns map[*conn]*origin
+	addr   string
+	health *health.Record // Fixed.
+	conns  map[*conn]*origin
 
 	process processID // That the newest connection reached, of those that have said.
 	newest  uint64    // That connection's origin.dial.
@@ -57,7 +62,7 @@ func (e *endpoints) add(addr string, c *conn) {
 	defer e.mu.Unlock()
 	at := e.byAddr[addr]
 	if at == nil {
-		at = &endpoint{addr: addr, conns: map[*conn]*origin{}}
+		at = &endpoint{addr: addr, health: e.record(addr), conns: map[*conn]*origin{}}
 		e.byAddr[addr] = at
 	}
 	e.dials++
@@ -105,6 +110,10 @@ func (c *conn) identify(answer []byte) {
 	}
 }
 
+// SetLocated names methods that every table server has, and whose callers look its address up. If the node there lacks one,
+// it has taken the address of a server that is gone, and the call fails as if nobody had.
+func (p *Pool) SetLocated(methods ...string) { p.located.Store(&methods) }
+
 // Misdirected notes an answer that the wrong node would give, and rechecks the address if such answers go on.
 // The pool calls it for refusals of whole calls, and callers for those inside a reply.
 func (p *Pool) Misdirected(addr string) {
@@ -148,6 +157,13 @@ func (p *Pool) Recheck(addr string) {
 			}
 		}
 	}()
+}
+
+// CloseIdle closes the idle connections to an address. Something on the way may have dropped them all, and says so only when one is used.
+func (p *Pool) CloseIdle(addr string) {
+	for c := p.pop(addr, time.Time{}); c != nil; c = p.pop(addr, time.Time{}) {
+		_ = c.Close()
+	}
 }
 
 // CutStale breaks off the calls to a process that is no longer at its address. Their outcome is unknown.

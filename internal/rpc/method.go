@@ -65,7 +65,7 @@ func (m Method[Request, Reply]) handler(f func(context.Context, *Request, *Peer)
 }
 
 // Stream names a call with one request, followed by any number of messages in
-// either direction. One that clients call must change nothing: see Trace.
+// either direction.
 type Stream[Request any] string
 
 // Open begins the call. If it fails, the request was not sent.
@@ -116,6 +116,9 @@ func accept[Request any](ctx context.Context, method string, payload []byte, pee
 		return nil, nil, errs.New(errs.Invalid, "the %s request has a filter or a rule that is nested too deeply, or too long a list (%w)", method, err)
 	} else if err != nil {
 		return nil, nil, errs.New(errs.Invalid, "malformed %s request: %w; check that both ends run the same version", method, err)
+	}
+	if headed, ok := any(request).(Headed); ok && peer.session.head.Table != 0 && headed.Head().Table != peer.session.head.Table {
+		return nil, nil, errs.New(errs.Invalid, "malformed %s request: its head names another table", method)
 	}
 	peer.session.large = nil // The request shares no memory with it.
 	ctx, err := peer.session.authorize(ctx, method, request)

@@ -22,13 +22,17 @@ type Pool struct {
 	timeline atomic.Pointer[poolTimeline]
 
 	endpoints endpoints // Its lock is taken after mu.
+	vigil     vigil
 
-	mu     sync.Mutex            // Guards the fields below.
-	idle   map[string][]idleConn // By address, longest idle first.
-	idlers int                   // How many those are.
-	queues map[string]*queue     // By address, while any call is in one.
-	reaper *time.Timer           // Set while there are idle connections.
-	closed bool
+	mu      sync.Mutex            // Guards the fields below.
+	idle    map[string][]idleConn // By address, longest idle first.
+	idlers  int                   // How many those are.
+	queues  map[string]*queue     // By address, while any call is in one.
+	redials redials
+	reaper  *time.Timer // Set while there are idle connections.
+	closed  bool
+
+	located atomic.Pointer[[]string] // Nil unless SetLocated has been called.
 
 	tunnels     func() []string        // Nil unless SetTunnels has been called.
 	proxyRoutes map[string]*proxyRoute // By address.
@@ -72,6 +76,13 @@ func (p *Pool) get(ctx context.Context, addr, method string) (*conn, error) {
 		return c, nil
 	}
 	return p.await(ctx, addr, method)
+}
+
+// HasIdle reports whether a TryOpen is likely to find a connection.
+func (p *Pool) HasIdle(addr string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.greets && len(p.idle[addr]) > 0
 }
 
 // getIdle returns nil if there is no idle connection.

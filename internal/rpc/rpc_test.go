@@ -262,3 +262,5 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func (*tape) RemoteAddr() net.Addr { return nil }

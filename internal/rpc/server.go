@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/observe/slowlog"
@@ -61,6 +62,8 @@ type method struct {
 	ofNode bool
 	stream bool
 	calls  *budget.Budget // Nil if any number may run.
+	gate   *admit.Gate    // Nil if its calls are never queued.
+	class  admit.Class
 
 	slow          *slowlog.Log // May be nil.
 	waitsForNodes bool
@@ -104,9 +107,9 @@ func (s *Server) register(name string, h handler) {
 func (s *Server) Registered() []string { return slices.Collect(maps.Keys(s.methods)) }
 
 // Limit lets n calls of some registered methods run at once. More wait a moment,
-// while callers that do not read their answers are cut off, and are then refused.
+// while callers that do not read their answers are cut off, and are then refused. A quarter more are allowed from flows that have few: see Admit.
 func (s *Server) Limit(n int64, what string, methods ...string) {
-	calls := budget.New(what, n)
+	calls := budget.NewWithReserve(what, n, n/4)
 	for _, name := range methods {
 		s.methods[name].calls = calls
 	}
@@ -212,6 +215,8 @@ type Peer struct {
 // Send sends the parts as one message.
 func (p *Peer) Send(parts ...[]byte) error {
 	p.session.answering.Store(true)
+	p.session.ticket.Pause()
+	p.session.setInterim(nil)
 	err := p.session.send(frameData, parts...)
 	if err != nil {
 		p.session.callerGone.Store(true)

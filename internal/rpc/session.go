@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/base/codec"
@@ -50,8 +51,13 @@ type session struct {
 	answering  atomic.Bool // The call under way has begun to stream its answer.
 	callerGone atomic.Bool // Its caller has hung up, or takes no more.
 
+	interimMu sync.Mutex
+	interim   [][]byte // See Peer.IfSlow.
+
 	trace    slowlog.Trace  // Of the call under way.
 	method   *method        // Of the call under way. Nil if there is none, or it is unknown.
+	head     Head           // Of that call.
+	ticket   *admit.Ticket  // Of that call, or nil.
 	charged  *budget.Budget // Has the bytes of that call's request, unless they are few.
 	reserved bool           // That call holds some of port.memory.
 	token    string         // The identity of that call's, once it is authorized.
@@ -82,6 +88,7 @@ func (s *session) run(ctx context.Context) {
 	defer closeWith(ctx, closerFunc(func() error { return s.close(served) }))()
 	defer close(served)
 	ctx = slowlog.With(ctx, &s.trace)
+	s.trace.From(s.RemoteAddr())
 	for s.serveCall(ctx) == nil {
 	}
 }
@@ -137,7 +144,7 @@ func (s *session) serveCall(ctx context.Context) error {
 	if err := s.send(kind, reply...); err != nil {
 		return err
 	}
-	s.remember(kind, reply)
+	s.record.note(s.calls, time.Now())
 	if s.lent != nil {
 		giveBack(s.lent)
 		s.lent = nil
@@ -160,7 +167,7 @@ func (s *session) answersWhileStopping(err error) bool {
 
 // readCall returns the payload of the next call; or skips it, and says why.
 func (s *session) readCall(ctx context.Context) (call []byte, refusal, _ error) {
-	s.method = nil
+	s.method, s.ticket = nil, nil
 	s.caller.Await(0)
 	defer s.caller.Arrived()
 	if s.watching != nil {
@@ -175,15 +182,13 @@ func (s *session) readCall(ctx context.Context) (call []byte, refusal, _ error) 
 		return nil, nil, errs.New(errs.Unknown, "a frame of type %d came between two calls", h.kind)
 	}
 	s.calls++
-	wanted := s.record.claim(s.calls)
+	s.record.note(s.calls, time.Time{})
 	s.caller.Await(0)
 	head, err := s.reader.Peek(min(h.size, nameAt+255))
 	if err != nil {
 		return nil, nil, err
 	}
-	if s.method, refusal = s.find(head); !wanted {
-		refusal = errOvertaken
-	}
+	s.method, refusal = s.find(head)
 	if h.size > smallBytes {
 		if refusal == nil {
 			s.caller.Arrived()
@@ -238,19 +243,29 @@ func (s *session) dispatch(ctx context.Context, call []byte) ([][]byte, error) {
 	if err := s.checkTimeline(ctx); err != nil {
 		return nil, err
 	}
+	head, request, err := cutHead(call[nameAt+int(call[nameAt-1]):])
+	if err != nil {
+		return nil, err
+	}
+	if s.head = head; s.method.gate != nil {
+		if err := s.enter(ctx); err != nil {
+			return nil, err
+		}
+		ctx = admit.With(ctx, s.ticket)
+		defer s.ticket.Leave()
+	}
 	if calls := s.method.calls; calls != nil {
-		if err := calls.Take(ctx, &s.caller, 1); err != nil {
+		if err := s.takeRoom(ctx, calls); err != nil {
 			return nil, err
 		}
 		defer calls.Release(&s.caller)
 	}
-	request := call[nameAt+int(call[nameAt-1]):]
 	elements := codec.Elements(request)
 	if elements > fewElements && !s.method.ofNode {
 		if elements > maxElements {
 			return nil, errs.New(errs.Invalid, "the lists in the request have over %d elements: send less at once", maxElements)
 		}
-		if err := s.port.elements.Take(ctx, &s.caller, int64(elements)); err != nil {
+		if err := s.port.elements.TakeWithin(ctx, &s.caller, int64(elements), s.ticket.Patience()); err != nil {
 			return nil, err
 		}
 		defer s.port.elements.Release(&s.caller)

@@ -25,8 +25,9 @@ const briefBytes = 128 << 10
 // builds do without this.
 type socket struct {
 	*net.TCPConn
-	raw   syscall.RawConn
-	scrap [1]byte // For silent.
+	raw    syscall.RawConn
+	scrap  [1]byte // For silent.
+	hushed bool    // Only the goroutine that reads uses it.
 }
 
 func quick(c net.Conn, err error) (net.Conn, error) {
@@ -86,7 +87,30 @@ func (s *socket) transfer(number uintptr, waits bool, parts ...[]byte) (bytes in
 	return bytes, err
 }
 
+// Hush is for a reader that will not read for a while. The kernel otherwise wakes a thread for each packet, which finds nobody
+// waiting. It goes on doing so only for hushedBytes, until a Read has to wait.
+func (s *socket) Hush() {
+	const hushedBytes = 32 << 10
+	if !s.hushed {
+		s.hushed = true
+		s.setLowWater(hushedBytes)
+	}
+}
+
+func (s *socket) setLowWater(bytes int) {
+	_ = s.raw.Control(func(fd uintptr) { // It fails only on a socket that is closed.
+		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes)
+	})
+}
+
 func (s *socket) Read(p []byte) (int, error) {
+	if s.hushed {
+		if n, _ := s.transfer(syscall.SYS_READV, false, p[:min(len(p), briefBytes)]); n > 0 {
+			return n, nil
+		}
+		s.hushed = false
+		s.setLowWater(1)
+	}
 	if len(p) == 0 || len(p) > briefBytes {
 		return s.TCPConn.Read(p)
 	}

@@ -3,27 +3,24 @@ package rpc
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/codec"
-	"github.com/terntables/tern/internal/base/errs"
 )
 
-// One connection can stand still for a second while others to the same node work: it has lost
-// a packet again and again, or takes another path. A write cannot just be sent again (rule 5).
-// So the caller asks, on another connection, what has become of it. Both ends know a call by
-// its connection's label, which is a secret of theirs, and by its number on that connection.
-//
-//   - If it has not come, the node resolves to refuse it when it does, and says so now.
-//   - If it has been answered, the node gives a short answer again.
-//   - If a stream's answer left some time ago, the node says to ask again: clients' streams only read.
+// One connection can stand still for a second while others to the same node work: it has lost a packet again and again, or takes
+// another path. Silence does not tell that from a slow call. So the caller asks on another connection whether the node is at work
+// on the call, and breaks the connection if it is not. The outcome is then unknown, as after any break: a read is made again, and a
+// write is asked about by its name. Both ends know a call by its connection's label, a secret of theirs, and its number there.
 //
 // Only clients' calls to other hosts are traced. Nodes ask other copies instead.
 const (
 	// Label names the connection. It goes ahead of the first call, which does not wait for it.
 	Label = Stream[string]("label")
-	// Trace asks after a call on another connection.
+	// Trace is answered with whether a call on another connection has not come, or was answered some time ago.
 	Trace = Stream[tracing]("trace")
 
 	// A call is traced after each traceEvery of silence, within the second that a stall may last.
@@ -40,32 +37,30 @@ type tracing struct {
 	Number int64
 }
 
-// ending is the last frame of a call, or what may stand for it. It is zero if nothing is known.
-type ending struct {
-	Kind    frameType
-	Payload []byte
-
-	number int64
-	from   time.Time // It is not told sooner.
-}
-
-var (
-	errOvertaken   = errs.New(errs.Busy, "the call was held up on its way, and has been cancelled: try again")
-	errAnswerStuck = errs.New(errs.Busy, "the answer is held up on its way: try again")
-
-	stuckPayload = codec.Marshal(errs.From(errAnswerStuck))
-)
+var errStandsStill = errors.New("the connection stands still, though others work")
 
 // record is what a session lets others know of its calls.
 type record struct {
 	label string // Empty if there is none. Only the session uses it.
-	// claimed is the number of the latest call that has come or been cancelled. Whoever
-	// raises it to a call's number decides which, once and for all.
-	claimed atomic.Int64
-	last    atomic.Pointer[ending] // Kept only if there is a label.
+
+	mu       sync.Mutex // Guards the fields below, which are kept only if there is a label.
+	come     int64      // The number of the latest call.
+	answered time.Time  // Zero until its last frame has been sent.
 }
 
-func (r *record) claim(number int64) bool { return r.claimed.CompareAndSwap(number-1, number) }
+func (r *record) note(number int64, answered time.Time) {
+	if r.label != "" {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.come, r.answered = number, answered
+	}
+}
+
+func (r *record) standsStill(number int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return number > r.come || number == r.come && !r.answered.IsZero() && time.Since(r.answered) >= lostAfter
+}
 
 func (s *Server) handleTraces() {
 	Label.Handle(s, func(_ context.Context, label *string, peer *Peer) error {
@@ -77,36 +72,17 @@ func (s *Server) handleTraces() {
 		return nil
 	})
 	Trace.Handle(s, func(_ context.Context, t *tracing, peer *Peer) error {
-		var known ending
-		if r, ok := peer.session.port.records.Load(t.Label); ok {
-			known = r.(*record).trace(t.Number)
-		}
-		peer.SendLast(codec.Marshal(&known))
+		r, known := peer.session.port.records.Load(t.Label)
+		peer.SendLast(codec.Marshal(known && r.(*record).standsStill(t.Number)))
 		return nil
 	})
 }
 
-func (r *record) trace(number int64) ending {
-	e := r.last.Load()
-	if r.claim(number) {
-		e = &ending{Kind: frameError, Payload: codec.Marshal(errs.From(errOvertaken)), number: number}
-		r.last.Store(e)
-	}
-	if e == nil || e.number != number || time.Now().Before(e.from) {
-		return ending{}
-	}
-	return *e
-}
+type untracedKey struct{}
 
-// remember notes how the call ended, once its last frame has been sent.
-func (s *session) remember(kind frameType, reply [][]byte) {
-	switch {
-	case s.record.label == "":
-	case kind == frameReply && s.method.stream:
-		s.record.last.Store(&ending{frameError, stuckPayload, s.calls, time.Now().Add(lostAfter)})
-	case sizeOf(reply) <= smallBytes:
-		s.record.last.Store(&ending{Kind: kind, Payload: reply[0], number: s.calls})
-	}
+// Untraced returns a context for calls that would rather wait than have an unknown outcome.
+func Untraced(ctx context.Context) context.Context {
+	return context.WithValue(ctx, untracedKey{}, true)
 }
 
 func (c *conn) traces(method string) bool { return c.far && !ofNode(method) }
@@ -137,7 +113,7 @@ func (p *Pool) putLabelled(addr string, c *conn) {
 	}
 }
 
-// readTraced is readFrame, but may learn the call's last frame by a trace.
+// readTraced is readFrame, but fails if a trace finds that the connection stands still.
 func (c *Call) readTraced() (frameType, []byte, error) {
 	var over atomic.Bool
 	defer over.Store(true)
@@ -154,8 +130,8 @@ func (c *Call) readTraced() (frameType, []byte, error) {
 	}).Stop()
 
 	kind, payload, err := c.readOwnFrame()
-	if e := c.found.Load(); e != nil && err != nil {
-		return e.Kind, e.Payload, nil
+	if err != nil && c.still.Load() {
+		err = errStandsStill
 	}
 	return kind, payload, err
 }
@@ -166,7 +142,7 @@ func (p *Pool) justUsed(addr string) *conn {
 	if c := p.pop(addr, time.Now().Add(-traceEvery)); c != nil {
 		return c
 	}
-	q := p.join(addr)
+	q, _ := p.join(addr)
 	defer p.leave(addr, q)
 	select {
 	case c := <-q.freed:
@@ -185,13 +161,13 @@ func (c *Call) trace(heard int64) {
 	defer cancel()
 	question := c.pool.newCall(ctx, c.addr, other)
 	defer question.Close()
-	var e ending
-	if question.writeCall(string(Trace), &c.tracing) != nil || question.RecvValue(&e) != nil {
+	var still bool
+	if question.writeCall(string(Trace), &c.tracing) != nil || question.RecvValue(&still) != nil {
 		return
 	}
 	// Only one of this and Close gets true from stop, so a connection in the pool is never closed here.
-	if e.Kind != 0 && c.conn.heard.Load() == heard && c.stop() {
-		c.found.Store(&e)
-		_ = c.conn.Close()
+	if still && c.conn.heard.Load() == heard && c.stop() {
+		c.still.Store(true)
+		c.conn.abandon()
 	}
 }

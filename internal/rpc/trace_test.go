@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/base/testkit"
 )
 
 const (
@@ -82,7 +81,7 @@ func (n *farNode) Dial(context.Context, string) (net.Conn, error) {
 }
 
 // newFarNode returns a node to which one connection lies idle.
-func newFarNode(t *testing.T, knowsTraces bool) (*farNode, *path) {
+func newFarNode(t *testing.T) (*farNode, *path) {
 	n := new(farNode)
 	s := &Server{Observe: func(method string, _ time.Duration, _ error) {
 		if method == string(Trace) {
@@ -98,10 +97,6 @@ func newFarNode(t *testing.T, knowsTraces bool) (*farNode, *path) {
 		peer.SendLast(make([]byte, *size))
 		return nil
 	})
-	if !knowsTraces {
-		delete(s.methods, string(Label))
-		delete(s.methods, string(Trace))
-	}
 	n.port = newPort(s)
 	n.pool = NewPool(n)
 	t.Cleanup(func() {
@@ -135,31 +130,33 @@ func (n *farNode) amidOthers(t *testing.T, call func()) time.Duration {
 	return time.Since(began)
 }
 
-func TestACallerLearnsWhatBecameOfACallThatStandsStill(t *testing.T) {
+func TestACallThatStandsStillIsBrokenOff(t *testing.T) {
 	const stand = 3 * time.Second
 	for name, c := range map[string]struct {
-		way        int
-		work, want time.Duration
-		old        bool
-		counted    int64
+		way             int
+		work, want      time.Duration
+		untraced, waits bool
 	}{
-		"it is called off":       {way: toNode, want: traceEvery},
-		"it was answered":        {way: toCaller, want: traceEvery, counted: 1},
-		"it was answered later":  {way: toCaller, work: traceEvery + 1, want: 2 * traceEvery, counted: 1},
-		"it is still being done": {way: toCaller, work: 2 * stand, want: 2 * stand, counted: 1},
-		"the node is older":      {way: toNode, old: true, want: stand, counted: 1},
+		"it has not come":        {way: toNode, want: traceEvery},
+		"it was answered":        {way: toCaller, want: traceEvery},
+		"it was answered later":  {way: toCaller, work: traceEvery + 1, want: 2 * traceEvery},
+		"it is still being done": {way: toCaller, work: 2 * stand, want: 2 * stand, waits: true},
+		"it would rather wait":   {way: toNode, untraced: true, want: stand, waits: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			n, path := newFarNode(t, !c.old)
+			n, path := newFarNode(t)
 			path.stand(c.way, stand)
+			ctx := t.Context()
+			if c.untraced {
+				ctx = Untraced(ctx)
+			}
 			took := n.amidOthers(t, func() {
-				got, err := count.Call(t.Context(), n.pool, "node", &c.work)
-				if c.counted == 0 && !errs.Is(err, errs.Busy) || c.counted == 1 && (err != nil || *got != 1) {
-					t.Errorf("%s: got %v, %v", name, got, err)
+				if _, err := count.Call(ctx, n.pool, "node", &c.work); c.waits && err != nil || !c.waits && !errs.Is(err, errs.Unknown) {
+					t.Errorf("%s: got %v", name, err)
 				}
 			})
-			if time.Sleep(2 * stand); took != c.want || n.counted.Load() != c.counted || n.traces.Load() > maxTraces {
-				t.Errorf("%s: it took %v and %d traces, and was done %d times", name, took, n.traces.Load(), n.counted.Load())
+			if time.Sleep(2 * stand); took != c.want || n.traces.Load() > maxTraces {
+				t.Errorf("%s: it took %v and %d traces", name, took, n.traces.Load())
 			}
 		})
 	}
@@ -167,7 +164,7 @@ func TestACallerLearnsWhatBecameOfACallThatStandsStill(t *testing.T) {
 
 func TestOneConnectionThatWorksServesTheTracesOfMany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, _ := newFarNode(t, true)
+		n, _ := newFarNode(t)
 		var calls sync.WaitGroup
 		for range 2 { // The first round makes the connections.
 			calls.Wait()
@@ -192,7 +189,7 @@ func TestOneConnectionThatWorksServesTheTracesOfMany(t *testing.T) {
 
 func TestASpareConnectionCanBeTracedFromItsFirstCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, _ := newFarNode(t, true)
+		n, _ := newFarNode(t)
 		var calls sync.WaitGroup
 		for range 2 { // The second dials, and then takes the first's connection.
 			calls.Go(func() { _, _ = count.Call(t.Context(), n.pool, "node", new(dialTime/4)) })
@@ -203,7 +200,7 @@ func TestASpareConnectionCanBeTracedFromItsFirstCall(t *testing.T) {
 		n.paths[1].stand(toNode, time.Minute)
 		n.mu.Unlock()
 		n.amidOthers(t, func() {
-			if _, err := count.Call(t.Context(), n.pool, "node", new(time.Duration)); !errs.Is(err, errs.Busy) {
+			if _, err := count.Call(t.Context(), n.pool, "node", new(time.Duration)); !errs.Is(err, errs.Unknown) {
 				t.Errorf("got %v", err)
 			}
 		})
@@ -213,7 +210,7 @@ func TestASpareConnectionCanBeTracedFromItsFirstCall(t *testing.T) {
 func TestAStreamIsGivenUpIfItStandsStillAndNotIfItIsSlow(t *testing.T) {
 	for _, stands := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			n, path := newFarNode(t, true)
+			n, path := newFarNode(t)
 			if path.gap.Store(int64(traceEvery / 3)); stands {
 				path.stand(toCaller, time.Minute)
 			}
@@ -223,7 +220,7 @@ func TestAStreamIsGivenUpIfItStandsStillAndNotIfItIsSlow(t *testing.T) {
 					t.Fatal(err)
 				}
 				defer call.Close()
-				if got, err := call.Recv(); stands != errs.Is(err, errs.Busy) || !stands && len(got) != 100_000 {
+				if got, err := call.Recv(); stands != errs.Is(err, errs.Unknown) || !stands && len(got) != 100_000 {
 					t.Errorf("stands: %v; got %d bytes, and %v", stands, len(got), err)
 				}
 			})
@@ -233,7 +230,7 @@ func TestAStreamIsGivenUpIfItStandsStillAndNotIfItIsSlow(t *testing.T) {
 
 func TestANodeThatAnswersNobodyIsNotAskedMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, _ := newFarNode(t, true)
+		n, _ := newFarNode(t)
 		var calls sync.WaitGroup
 		for range 2 {
 			calls.Go(func() { _, _ = count.Call(t.Context(), n.pool, "node", new(time.Millisecond)) })
@@ -244,39 +241,5 @@ func TestANodeThatAnswersNobodyIsNotAskedMore(t *testing.T) {
 		if n.traces.Load() > 0 || len(n.paths) != 2 {
 			t.Errorf("there were %d traces, and %d connections", n.traces.Load(), len(n.paths))
 		}
-	})
-}
-
-func TestEveryTracedCallIsDoneOnceOrRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n, _ := newFarNode(t, true)
-		dice := testkit.Rand(t)
-		var answers sync.Map
-		var answered, refused atomic.Int64
-		var calls sync.WaitGroup
-		for range 2000 {
-			// In these steps, calls often come at the very moment of their traces.
-			steps := func(most int) time.Duration { return time.Duration(dice.IntN(most)) * traceEvery / 4 }
-			n.mu.Lock()
-			n.paths[len(n.paths)-1-dice.IntN(min(len(n.paths), 20))].stand(dice.IntN(2), steps(16))
-			n.mu.Unlock()
-			work := steps(3)
-			calls.Go(func() {
-				got, err := count.Call(t.Context(), n.pool, "node", &work)
-				if errs.Is(err, errs.Busy) {
-					refused.Add(1)
-				} else if answered.Add(1); err != nil {
-					t.Error(err)
-				} else if _, twice := answers.LoadOrStore(*got, true); twice {
-					t.Errorf("two calls got the answer %d", *got)
-				}
-			})
-			time.Sleep(steps(2))
-		}
-		calls.Wait()
-		if time.Sleep(time.Minute); n.counted.Load() != answered.Load() || refused.Load() == 0 {
-			t.Errorf("%d calls were done, %d answered and %d refused", n.counted.Load(), answered.Load(), refused.Load())
-		}
-		t.Log(refused.Load(), "were refused")
 	})
 }

@@ -30,6 +30,9 @@ const (
 	listBytes     = 2 << 20
 	listRows      = 50_000
 	listSeenBytes = 8 << 20
+	listRests     = time.Second // For which a list that is bulk work may be held back.
+	// rowsPerStint take a few hundred microseconds to read.
+	rowsPerStint = 32
 )
 
 // bulkLookUp is how many tablets a look-up must ask for to be answered from incarnation.locations.
@@ -133,6 +136,7 @@ func tableKeys(ofCatalog keys.Range, table ids.Table) (within keys.Range) {
 func (s *server) list(ctx context.Context, request *catalog.ListRequest) (*catalog.ListReply, error) {
 	reply := new(catalog.ListReply)
 	size, rows, seen := 0, 0, 0
+	task, rested := s.Scheduler.Begin(ctx), time.Duration(0)
 	return reply, s.walk(ctx, &wire.LocateRequest{Table: request.Table, Key: request.Range.Start},
 		func(head *catalog.Head, stored []byte) bool {
 			if seen += len(stored); !request.Skip.Has(head) {
@@ -142,7 +146,12 @@ func (s *server) list(ctx context.Context, request *catalog.ListRequest) (*catal
 				reply.Stored, size = append(reply.Stored, slices.Clone(stored)), size+len(stored)
 			}
 			reply.End, rows = head.Range.End, rows+1
-			return keys.CompareEnds(reply.End, request.Range.End) < 0 && size < listBytes && rows < listRows && seen < listSeenBytes
+			if request.Skip.Bulk {
+				rested += task.Yield()
+			} else if rows%rowsPerStint == 0 {
+				s.Scheduler.GiveWay()
+			}
+			return keys.CompareEnds(reply.End, request.Range.End) < 0 && size < listBytes && rows < listRows && seen < listSeenBytes && rested < listRests
 		}, func() {})
 }
 

@@ -2,23 +2,26 @@ package tabletserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
-	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/observe/slowlog"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/late/once"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/tabletserver/scanreply"
@@ -36,10 +39,10 @@ const maxReads = 2 * files.MaxWaitingCalls
 const superviseAfter = 100 * time.Millisecond
 
 func (s *server) handleData(calls *rpc.Server) {
-	wire.Write.Handle(calls, s.meteredWrite)
-	wire.CheckAndMutate.Handle(calls, s.checkAndMutate)
-	wire.Modify.Handle(calls, s.modify)
-	wire.PutIfAbsent.Handle(calls, s.putIfAbsent)
+	wire.Write.Handle(calls, once.Handler(s.names, s.meteredWrite))
+	wire.CheckAndMutate.Handle(calls, once.Handler(s.names, s.checkAndMutate))
+	wire.Modify.Handle(calls, once.Handler(s.names, s.modify))
+	wire.PutIfAbsent.Handle(calls, once.Handler(s.names, s.putIfAbsent))
 	wire.Read.Handle(calls, s.read)
 	wire.Reduce.HandleWithPeer(calls, s.reduce)
 	wire.Forward.Handle(calls, s.gone.forward)
@@ -49,6 +52,8 @@ func (s *server) handleData(calls *rpc.Server) {
 	calls.Limit(maxReads, "reads", string(wire.Read), string(wire.Reduce))
 	updates := []string{string(wire.CheckAndMutate), string(wire.Modify), string(wire.PutIfAbsent)}
 	calls.Limit(maxReads, "updates", updates...)
+	calls.Admit(s.Gate, admit.Read, string(wire.Read), string(wire.Reduce))
+	calls.Admit(s.Gate, admit.Write, append(updates, string(wire.Write))...)
 	calls.Charge(append(updates, string(wire.Read), string(wire.Reduce), string(wire.ReadBackup), string(wire.Write))...)
 	calls.Supervise(superviseAfter, append(updates, string(wire.Read), string(wire.Reduce), string(wire.ReadBackup))...)
 }
@@ -172,7 +177,7 @@ func (s *server) updateRow(
 		return err
 	}
 	account := s.quotas.Account(ctx)
-	if _, err := account.Admit(ctx, 0, 0, quota.MaxDelay); err != nil {
+	if _, err := account.Admit(0, 0); err != nil {
 		return err
 	}
 	received, err := s.late.Receive(ctx, validity)
@@ -187,7 +192,9 @@ func (s *server) updateRow(
 	}
 	defer end()
 	row, err := tx.Row(key)
-	if err != nil {
+	if errs.KindOf(err).Final() { // It rests on the table's definition, which a fenced server may not know.
+		return cmp.Or(tx.Commit(ctx, nil), err)
+	} else if err != nil {
 		return err
 	}
 	var read int64
@@ -211,7 +218,11 @@ func (s *server) updateRow(
 	return refusal
 }
 
+// A pulse is an empty message, which shows that a call is being worked on.
+var readPulse, reducePulse = new(wire.Chunk).Pieces(), [][]byte{codec.Marshal(wire.ReduceReply{})}
+
 func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.Peer) error {
+	peer.IfSlow(readPulse...)
 	tg, err := s.dataGroup(request.Table)
 	if err != nil {
 		return err
@@ -220,8 +231,11 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 		return err
 	}
 	account := s.quotas.Account(ctx)
-	if _, err := account.Admit(ctx, 0, 0, quota.MaxDelay); err != nil {
+	if _, err := account.Admit(0, 0); err != nil {
 		return err
+	}
+	if request.ByKey {
+		return readByKey(ctx, tg, account, request, peer)
 	}
 	program, err := compileLimited(ctx, request.Filter.AfterBounds(), filterGrace)
 	if err != nil {
@@ -240,15 +254,20 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 		first = request.Ranges[len(request.Ranges)-1].End
 	}
 	snapshot, err := tg.Snapshot(request.Table, first, request.Reverse)
+	if err != nil && tg.AwaitReplay(ctx, request.Table, first, request.Reverse) {
+		snapshot, err = tg.Snapshot(request.Table, first, request.Reverse)
+	}
 	if err != nil {
-		tg.AwaitReplay(ctx, request.Table, first, request.Reverse)
 		return err
 	}
 	defer snapshot.Close()
 	logged := wire.LogMark{Writer: tg.Owner.Incarnation, Position: tg.Log.Durable()}
 	options := tablet.ScanOptions{Reverse: request.Reverse, Once: request.Once, Wanted: request.Filter.Bounds(), Patience: scanreply.Patience()}
-	options.Patience.Pulse = func() { _ = peer.Send(new(wire.Chunk).Pieces()...) } // If the caller has gone, the answer fails too.
-	cells := snapshot.Scan(s.files.WithBucketLimit(ctx), request.Ranges, options)
+	if program == nil { // A filter may need any number of rows to pass a few.
+		options.Rows = int(min(request.Limit, block.MaxCells))
+	}
+	options.Patience.Pulse = func() { _ = peer.Send(readPulse...) } // If the caller has gone, the answer fails too.
+	cells := snapshot.Scan(files.WithSharedCalls(s.files.WithBucketLimit(ctx)), request.Ranges, options)
 	defer cells.Close()
 	var metered *meteredCursor
 	if account.Limited() {
@@ -264,9 +283,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 			return err
 		}
 		if chunk.Logged = logged; !chunk.Last {
-			began := time.Now()
 			err := peer.Send(chunk.Pieces()...)
-			snapshot.Sent(time.Since(began))
 			trace.Spent("send")
 			return err
 		}

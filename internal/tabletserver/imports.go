@@ -12,7 +12,6 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
-	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -29,9 +28,25 @@ func (s *server) lastDrop(ctx context.Context, request *wire.LastDropRequest) (*
 }
 
 // clusterTime is the time by which the server would stamp a put.
-func (s *server) clusterTime(context.Context, *rpc.None) (*int64, error) {
+func (s *server) clusterTime(_ context.Context, request *wire.TimeRequest) (*wire.ServerTime, error) {
+	if request.Other {
+		if !s.time.Standing().Polled {
+			return nil, errs.New(errs.NotServing, "no master has told this server the time")
+		}
+		now, err := s.stampTime()
+		return &wire.ServerTime{Micros: now}, err
+	}
 	now, err := s.timeAtCatalog()
-	return &now, err
+	if err != nil {
+		return nil, err
+	}
+	reply := &wire.ServerTime{Micros: now}
+	for _, other := range s.roster.All() {
+		if other.Addr != s.Addr {
+			reply.Others = append(reply.Others, other.Addr)
+		}
+	}
+	return reply, nil
 }
 
 // timeAtCatalog answers only while the server has the catalog's first tablet.
@@ -45,6 +60,10 @@ func (s *server) timeAtCatalog() (micros int64, _ error) {
 		return 0, err
 	}
 	snapshot.Close()
+	return s.stampTime()
+}
+
+func (s *server) stampTime() (micros int64, _ error) {
 	now, _, wait := s.time.Read()
 	if wait {
 		return 0, errs.New(errs.Busy, "the clocks have not been read or set since a reboot: imports wait for up to a minute")

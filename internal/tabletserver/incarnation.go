@@ -21,6 +21,7 @@ import (
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/wal"
 	"github.com/terntables/tern/internal/tabletserver/locations"
+	"github.com/terntables/tern/internal/tabletserver/publish"
 	"github.com/terntables/tern/internal/tabletserver/shipper"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
@@ -45,12 +46,13 @@ const (
 // incarnation is one life of the server. Nothing but the cache passes from one
 // to the next.
 type incarnation struct {
-	ctx     context.Context // Ends when it does.
-	owner   wire.Owner
-	creator *files.Creator
-	shipper *shipper.Shipper
-	groups  [ids.TabletGroups]*tabletgroup.Group
-	opening atomic.Int32 // Calls to open tablets that are running.
+	ctx       context.Context // Ends when it does.
+	owner     wire.Owner
+	creator   *files.Creator
+	shipper   *shipper.Shipper
+	publisher *publish.Publisher
+	groups    [ids.TabletGroups]*tabletgroup.Group
+	opening   atomic.Int32 // Calls to open tablets that are running.
 
 	admission admission
 	closed    *closedTables
@@ -96,7 +98,6 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		return fmt.Errorf("reading the cluster's time: %w", err)
 	}
 	s.learn(published)
-	running.Go(func() { s.declareStalls(ctx, joined) })
 	closed := newClosedTables(s.Registry)
 	if err := closed.learn(ctx, true); err != nil {
 		return err
@@ -133,7 +134,10 @@ func (s *server) live(ctx context.Context, ready func()) error {
 		})
 	}
 
-	in.shipper = shipper.New(ctx, in.groups[ids.DataGroup], s.files)
+	if err := s.joinStreams(ctx, in); err != nil {
+		return err
+	}
+	in.shipper = shipper.New(ctx, in.groups[ids.DataGroup], s.files, hiddenIn(s.tables))
 	running.Go(func() { s.keepWatermarkMoving(ctx, in) })
 
 	defer s.GatewayLease.begin(joined.Incarnation, lease.Held)()
@@ -152,6 +156,7 @@ func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGro
 		Leaving:       s.leaving.Load,
 		Late:          s.late,
 		Closed:        s.closedFamilies(in),
+		Hidden:        hiddenIn(s.tables),
 		NeedsFlush:    s.quotas.NeedsFlush,
 		Creator:       in.creator,
 		Catalog:       s.catalog,
@@ -163,8 +168,8 @@ func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGro
 		Workers:       min(max(workclass.Cores()/4, 2), 8),
 	}
 	c.Env.Time, c.RefreshTime = s.time, s.refreshWatermark
-	c.Env.Memtables.PackBytes = s.PackBytes
-	c.FlushCatalog = s.flushCatalog
+	c.Env.Memtables.PackBytes, c.Env.Memtables.GiveWay = s.PackBytes, s.Gate.GiveWay
+	c.FlushCatalog, c.Announce = s.flushCatalog, s.arrivals.Add
 	c.Scheduler, c.Slow = s.Scheduler, &s.slow
 	if id == ids.CatalogGroup {
 		c.Scheduler = nil // Everything else waits for the catalog.

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/observe/metrics"
+	"github.com/terntables/tern/internal/observe/top"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/relay"
@@ -19,19 +21,24 @@ import (
 // export lets Prometheus and the console see into the server.
 func (s *server) export(calls *rpc.Server) {
 	timed := metrics.NewCalls(s.Metrics, "tern_call")
+	s.slow.Count, s.slow.Describe = s.countCall, s.describeCall
 	calls.LogSlow(&s.slow, string(wire.Write), string(wire.CheckAndMutate), string(wire.Modify), string(wire.Read), string(wire.Reduce),
-		string(wire.RelayWrite), string(relay.Deliver), string(wire.Locate), string(catalog.List), string(catalog.Get), string(catalog.Swap), string(control.Open))
+		string(wire.PutIfAbsent), string(wire.RelayWrite), string(relay.Deliver),
+		string(wire.Locate), string(catalog.List), string(catalog.Get), string(catalog.Swap), string(control.Open))
 	metrics.AtScrape(s.Metrics, s.measure)
 	metrics.AtScrape(s.Metrics, s.measureTables)
-	handle(s, calls, control.TakePulse, func(_ context.Context, in *incarnation, mark *uint64) (*control.Pulse, error) {
+	metrics.AtScrape(s.Metrics, s.measureAdmission)
+	s.takePulse = func(in *incarnation, mark uint64) *control.Pulse {
 		p := &control.Pulse{Writes: timed.Times(string(wire.Write)), Reads: timed.Times(string(wire.Read)), Heat: tabletgroup.Heat(in.groups[:]...)}
 		p.Writes.AddChange(metrics.Times{}, timed.Times(string(relay.Deliver)))
-		p.Events, p.Mark = s.events.Since(*mark, control.MaxEvents)
+		p.Busiest = in.groups[ids.DataGroup].Busiest()
+		p.Busiest.Callers = s.callers.Take(top.Reported, time.Now())
+		p.Events, p.Mark = s.events.Since(mark, control.MaxEvents)
 		for _, tg := range in.groups {
 			p.Replays = append(p.Replays, tg.Replay.Progress()...)
 		}
-		return p, nil
-	})
+		return p
+	}
 	handle(s, calls, control.Examine, func(_ context.Context, in *incarnation, at *wire.Location) (*wire.Condition, error) {
 		return in.groups[at.Table.Group()].Examine(at)
 	})
@@ -40,9 +47,10 @@ func (s *server) export(calls *rpc.Server) {
 
 func (s *server) measure(report metrics.Report) {
 	var l wire.Load
+	var outcomes int
 	in := s.current.Load()
 	if in != nil {
-		l = in.load()
+		l, outcomes = in.load(), s.names.Bytes()
 	}
 	report("tern_server_joined", "1 while the server is a member of the cluster.", metrics.Flag(in != nil))
 	report("tern_server_tablets", "Tablets held.", float64(l.Tablets))
@@ -52,8 +60,9 @@ func (s *server) measure(report metrics.Report) {
 	report("tern_server_stored_bytes", "One copy of the tablets' files.", float64(l.StoredBytes))
 	report("tern_server_bucket_bytes", "The part of the stored bytes that is in the bucket.", float64(l.BucketBytes))
 	report("tern_server_tiering_bytes", "Stored bytes that are due to move to or from the bucket.", float64(l.TieringBytes))
+	report("tern_server_outcomes_bytes", "Memory for the outcomes of recent writes.", float64(outcomes))
 	report("tern_server_buffer_bytes", "Memory for writes that are in no file.", float64(l.BufferBytes))
-	report("tern_server_buffer_limit_bytes", "The buffered bytes at which writes wait.", float64(s.MemtableBytes))
+	report("tern_server_buffer_limit_bytes", "The buffered bytes at which writes are refused.", float64(s.MemtableBytes))
 	report("tern_server_flushing", "1 while memtables are being written to files.", metrics.Flag(l.Flushing))
 	report("tern_server_log_bytes", "Log that a recovery would replay.", float64(l.LogBytes))
 	report("tern_server_log_limit_bytes", "The most log that a recovery should have to replay.", float64(s.LogBytes))
@@ -62,6 +71,16 @@ func (s *server) measure(report metrics.Report) {
 	report("tern_server_bulk_wait_seconds_total", "Time that bulk work has waited for idle cores, summed over its tasks.", s.Scheduler.Waited().Seconds())
 	report("tern_server_slow_requests_total", "Requests, and pauses of tablets, that took half a second or more.", float64(s.slow.Total()))
 	report("tern_server_merged_bytes_total", "Output of compactions.", float64(l.MergedBytes))
+}
+
+func (s *server) measureAdmission(report metrics.Report) {
+	for _, c := range s.Gate.Counts() {
+		class := c.Class.String()
+		report("tern_admission_admitted_total", "Requests that got a core.", float64(c.Admitted), "class", class)
+		report("tern_admission_refused_total", "Requests that were refused because their queue was full.", float64(c.Refused), "class", class)
+		report("tern_admission_queued_seconds_total", "Time that the admitted requests waited for a core.", c.Queued.Seconds(), "class", class)
+		report("tern_admission_waiting", "Requests that wait for a core.", float64(c.Waiting), "class", class)
+	}
 }
 
 // maxMeasuredTables bounds a server's series. The tables beyond the busiest so many are summed under otherTables, which is no table's name.

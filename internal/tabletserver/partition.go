@@ -10,9 +10,10 @@ import (
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/heartbeat"
 )
 
-// This is a server's part in finding out that it is cut off. The verdict is the leader's: see package master/partition.
+// This is a server's part in finding out that it is cut off. The verdict is the leader's: see package master/detector.
 
 const (
 	// unusedAfter is how long an incarnation waits for its first poll before it tells etcd that nobody need wait for it.
@@ -34,6 +35,8 @@ type admission struct {
 	closed   *closedTables
 	server   registry.Server
 	state    atomic.Int32
+
+	followRounds func(context.Context) error // See server.followRounds.
 }
 
 // declareIfUnused waits for unusedAfter, and tells etcd if the incarnation has not been admitted by then.
@@ -54,13 +57,16 @@ func (a *admission) admit(ctx context.Context) error {
 	if err := a.closed.learn(ctx, true); err != nil {
 		return err
 	}
+	if err := a.followRounds(ctx); err != nil {
+		return err
+	}
 	a.state.Store(admitted)
 	return nil
 }
 
 // watchVolumes keeps s.missedStores up to date until ctx ends.
 func (s *server) watchVolumes(ctx context.Context) {
-	call := func(addrs []string) []bool { return control.Silent(ctx, s.Pool, addrs) }
+	call := func(addrs []string) []bool { return heartbeat.Silent(ctx, s.Pool, addrs) }
 	for backoff.Sleep(ctx, probeStoresEvery) == nil {
 		missed := s.files.SilentVolume(call)
 		if missed == nil {

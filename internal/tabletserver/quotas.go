@@ -28,7 +28,7 @@ func (s *server) meteredWrite(ctx context.Context, request *wire.WriteRequest) (
 	if rows == 0 {
 		rows = cells.Len()
 	}
-	paid, err := account.AdmitPart(ctx, request.Batch, rows, cells.Size())
+	paid, err := account.AdmitPart(request.Batch, rows, cells.Size())
 	if err != nil {
 		return nil, err
 	}

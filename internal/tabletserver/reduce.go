@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/charge"
-	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/lsm/tablet"
@@ -17,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/model/reduce"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
 
@@ -69,7 +69,7 @@ func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest, peer *
 		return nil, err
 	}
 	account := s.quotas.Account(ctx)
-	if _, err := account.Admit(ctx, 0, 0, quota.MaxDelay); err != nil {
+	if _, err := account.Admit(0, 0); err != nil {
 		return nil, err
 	}
 	r := &reduction{request: request, account: account, last: lastRows.Get().(*reduce.FirstRows)}
@@ -86,7 +86,8 @@ func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest, peer *
 		return nil, err
 	}
 	if request.Pulses {
-		r.patience.Pulse = func() { _ = peer.Send(codec.Marshal(wire.ReduceReply{})) } // If the caller has gone, the reply fails too.
+		peer.IfSlow(reducePulse...)
+		r.patience.Pulse = func() { _ = peer.Send(reducePulse...) } // If the caller has gone, the reply fails too.
 	}
 	r.open = func(rows keys.Range) (*tabletgroup.Snapshot, error) {
 		if r.options.Reverse {
@@ -94,7 +95,7 @@ func (s *server) reduce(ctx context.Context, request *wire.ReduceRequest, peer *
 		}
 		return tg.Snapshot(request.Table, rows.Start, false)
 	}
-	reply, err := r.run(s.files.WithBucketLimit(ctx))
+	reply, err := r.run(files.WithSharedCalls(s.files.WithBucketLimit(ctx)))
 	account.Spend(max(r.counted, 1), r.countedBytes)
 	if err != nil {
 		return nil, err
@@ -124,7 +125,7 @@ func (r *reduction) prepare(account *charge.Account) (err error) {
 	case request.Reduction == wire.CountRows:
 		r.folder.Reducer = &r.counter
 	case request.Reduction == wire.LastRows:
-		r.folder.Reducer, r.options.Reverse = r.last, true
+		r.folder.Reducer, r.options.Reverse, r.options.Rows = r.last, true, 1
 	case request.Reduction == wire.BucketSeries && request.Series != nil:
 		if r.bucketer, err = reduce.NewBucketer(request.Series, account); err != nil {
 			return err

@@ -15,8 +15,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/health"
 	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/cluster/discovery"
@@ -26,10 +28,13 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/observe/event"
 	"github.com/terntables/tern/internal/observe/slowlog"
+	"github.com/terntables/tern/internal/observe/top"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/late/once"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/files"
+	"github.com/terntables/tern/internal/tabletserver/relay"
 )
 
 // What the zero values in a Config stand for.
@@ -63,6 +68,7 @@ type Config struct {
 	Keyring  control.Keyring // Nil if the server checks no tokens.
 	// Scheduler paces bulk work. It may be nil.
 	Scheduler *workclass.Scheduler
+	Gate      *admit.Gate   // The process's. It may be nil.
 	Pressure  func() string // As in slowlog.Log.
 
 	LeaseTTL      time.Duration
@@ -97,16 +103,20 @@ type server struct {
 	cache     *sstable.Cache
 	catalog   *catalog.Client
 	late      *late.Guard
+	names     *once.Memory
 	watermark *registry.Mirror[registry.WatermarkPart] // It feeds time.
 	time      *clock.Follower
 	events    event.Log
 	slow      slowlog.Log
+	callers   top.Ledger[top.Caller]
 	gone      movedTablets
+	arrivals  relay.MoveLog
 	reserved  reservations
 
-	stalls   stallMeter
-	quotas   quota.Ledger
-	locating chan struct{} // Held, by sending, while a look-up reads the catalog.
+	takePulse func(_ *incarnation, mark uint64) *control.Pulse // Set before any call is answered.
+	meter     health.Meter
+	quotas    quota.Ledger
+	locating  chan struct{} // Held, by sending, while a look-up reads the catalog.
 
 	current atomic.Pointer[incarnation] // Nil between two.
 	leaving atomic.Bool
@@ -157,7 +167,7 @@ func Run(ctx context.Context, c Config) error {
 	if s.MemoryLimit > 0 {
 		running.Go(func() { s.governMemory(life) })
 	}
-	running.Go(func() { s.stalls.run(life) })
+	running.Go(func() { s.meter.Run(life, nil) })
 	running.Go(func() { s.watchVolumes(life) })
 	running.Go(func() { s.followWatermark(life) })
 	s.handleData(&calls)
@@ -231,6 +241,8 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) {
 			if s.roster, err = s.Registry.MirrorServers(ctx); err == nil {
 				s.late = discovery.NewGuard(calls, s.roster, s.Pool, s.files.HasNodeAt)
+				s.names = once.NewMemory(s.late)
+				s.names.Handle(calls)
 			}
 			return err
 		},
@@ -239,7 +251,7 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 		func() (err error) {
 			timeline := discovery.Timeline{Check: s.files.CheckRecords, Successor: s.files.CheckSuccessor, InDoubt: s.files.Unvouched, Stale: s.stale}
 			timeline.Anchor = s.files.AnchorTable
-			s.tables, err = discovery.Register(ctx, calls, s.Registry, s.catalog, s.Pool, timeline)
+			s.tables, err = discovery.Register(ctx, calls, s.Registry, s.catalog, s.Pool, s.roster, timeline)
 			return err
 		},
 	)

@@ -10,13 +10,14 @@ A server loses its tablets only if it stands still for half of the time, or most
 
 ## Fix
 
-None yet, and none was built. A shorter probe would fence servers that are slow because they are busy, and their tablets would then slow the next. A fix must compare a server's round trips with its peers' at a like load, and drain it without a fence.
+A shorter probe would fence servers that are slow because they are busy, and their tablets would then slow the next. So the judge of [1350](../1350-one-judge-of-failures.md) goes by a server's quickest answer.
+One that has given none within 200 ms for 30 s, while the others have and its own process is prompt, is drained without a fence.
 The other half of K58, wide writes that end long after their tablets are back, is [B504](2504-b504-one-slow-owner-paused-a-wide-write.md).
 
 ## Test
 
-`sim.TestBugASlowServerKeepsItsTablets` is an expected failure.
+`sim.TestASlowServerGivesUpItsTabletsAndIsNotFenced` and `judge.TestOnlyAFewSlowServersAreRelieved`.
 
 ## Cost
 
-None.
+A server that is 200 ms from the leader, and only from that, is drained too. One that lacks cores keeps its tablets unless it stands still for half of the time.

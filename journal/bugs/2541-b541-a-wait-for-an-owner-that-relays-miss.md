@@ -10,12 +10,12 @@ A client cannot tell such an owner from a machine that thousands of connections 
 
 ## Fix
 
-None yet. `sim.TestInALargeClusterWritersDoNotTurnToOwnersThatAreBrieflySilent` forbids a direct write through 5 s of just this fault. Relays could tell clients how many writers they have, so that a few need not wait.
+Relays say how many writers they have ([1341](../1341-shares-are-sent-again.md)). A client that has few beside it turns to such an owner within a second of two relays' missing it, and one of 2,000 after 3 to 6 s.
 
 ## Test
 
-`sim.TestBugAWideWriteWaitsForAnOwnerThatOnlyTheRelaysMiss` is an expected failure.
+`sim.TestBugAWideWriteWaitsForAnOwnerThatOnlyTheRelaysMiss`, and `sim.TestACrowdsWritersDoNotTurnToOwnersThatAreBrieflySilent` for the crowd.
 
 ## Cost
 
-None.
+A few writers now connect to an owner that is silent for over a second, where they used to wait.

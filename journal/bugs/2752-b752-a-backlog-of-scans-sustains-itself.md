@@ -12,12 +12,14 @@ Not proven. Once scans wait for their whole deadline, about 10,000 are under way
 
 ## Fix
 
-None. It needs the admission and the window for reads of [1181](../1181-one-design-of-the-write-path.md). This load, with the busy loops, belongs among that work's tests.
+The [admission](../1300-one-admission-for-each-process.md) keeps 100 ms of scans and refuses the rest undecoded, and the client's window keeps them from taking a connection each.
+
+With the same load, and four busy loops on the server's cores for 20 s from the burst on, it answered 988 of 1,000 scans a second meanwhile, and none failed. In the second second after the loops had ended, the scans' p99 was 5.5 ms. That is one run.
 
 ## Test
 
-None yet.
+`sim.TestBugABacklogOfScansSustainsItself`. It starves a server through its gate, so it cannot be run on the program that had none.
 
 ## Cost
 
-None.
+Two or three holds of one mutex for each request.

@@ -35,3 +35,7 @@ The other tests in `bug_frozen_masters_test.go` pass, and hold what another atte
 ## Cost
 
 None.
+
+## Later
+
+The masters' own etcd no longer ends leases when they wake from a freeze ([1530](../1530-a-lease-runs-while-etcd-answers.md)). The first case remains with an outside etcd, which is what the simulation has.

@@ -178,10 +178,12 @@ func (c *cluster) wait(d time.Duration) {
 // within repeats an attempt until it succeeds or the limit has passed, and returns its last result.
 func (c *cluster) within(limit time.Duration, attempt func() error) error {
 	c.t.Helper()
-	deadline := time.Now().Add(limit)
-	for {
+	for began := time.Now(); ; {
 		err := attempt()
-		if err == nil || time.Until(deadline) < retryDelay {
+		if err == nil {
+			testkit.NoteIfClose(c.t, began, limit)
+		}
+		if err == nil || limit-time.Since(began) < retryDelay {
 			return err
 		}
 		c.wait(retryDelay)

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/testkit"
@@ -39,8 +40,12 @@ type Options struct {
 	PackBytes                         int64
 	CollectEvery, LostAfter           time.Duration
 	BucketHold                        time.Duration
+	SiftFrom                          int
+	LeaseTTL                          time.Duration // Of the masters and servers.
 
 	Clock clock.Machine // Of the masters and servers. May be nil.
+	// ServerClock, if not nil, is called for each server that is started, and replaces Clock there.
+	ServerClock func() clock.Machine
 
 	// AfterTxn, if not nil, is called when etcd has applied a transaction, and before its caller learns so.
 	AfterTxn func(ctx context.Context, ops []kv.Op)
@@ -127,7 +132,7 @@ func (c *Cluster) Seeds() (addrs []string) {
 
 // StartMaster adds a master.
 func (c *Cluster) StartMaster() *Node {
-	n := c.start(fmt.Sprintf("master-%d", len(c.Masters)+1), c.options.RunMaster)
+	n := c.start(fmt.Sprintf("master-%d", len(c.Masters)+1), c.options.Clock, c.options.RunMaster)
 	n.abort = n.stop // A master has nothing to hand over.
 	c.Masters = append(c.Masters, n)
 	return n
@@ -135,7 +140,11 @@ func (c *Cluster) StartMaster() *Node {
 
 // StartServer adds a server.
 func (c *Cluster) StartServer() *Node {
-	n := c.start(fmt.Sprintf("server-%d", len(c.Servers)+1), c.options.RunServer)
+	machine := c.options.Clock
+	if c.options.ServerClock != nil {
+		machine = c.options.ServerClock()
+	}
+	n := c.start(fmt.Sprintf("server-%d", len(c.Servers)+1), machine, c.options.RunServer)
 	c.Servers = append(c.Servers, n)
 	return n
 }
@@ -162,6 +171,7 @@ type Parts struct {
 	Notes    disk.FS       // A master's. May be nil.
 
 	// These are for a server that has a gateway: see tabletserver.Config.
+	Gate         *admit.Gate // Nil gives the server one of its own.
 	GatewayLease *tabletserver.GatewayLease
 	HandedOver   func()
 }
@@ -171,21 +181,26 @@ func (o Options) RunMaster(ctx context.Context, p Parts) error {
 	defer func() { _ = p.Listener.Close() }()
 	return master.Run(ctx, master.Config{
 		Serve: func(ctx context.Context, calls *rpc.Server) { calls.Serve(ctx, p.Listener) },
-		Name:  p.Name, Addr: p.Listener.Addr().String(), Registry: p.Registry, Pool: p.Pool, Notes: p.Notes,
-		CollectEvery: o.CollectEvery, LostAfter: o.LostAfter, BucketHold: o.BucketHold, Clock: p.Clock, Log: p.Log, Ready: p.Ready,
+		Name:  p.Name, Addr: p.Listener.Addr().String(), Registry: p.Registry, Pool: p.Pool, Notes: p.Notes, LeaseTTL: o.LeaseTTL,
+		CollectEvery: o.CollectEvery, LostAfter: o.LostAfter, BucketHold: o.BucketHold, SiftFrom: o.SiftFrom,
+		Clock: p.Clock, Log: p.Log, Ready: p.Ready,
 	})
 }
+
+// ServerCores is how many requests a table server works on at once, on any machine.
+const ServerCores = 4
 
 // RunServer runs a table server until ctx ends.
 func (o Options) RunServer(ctx context.Context, p Parts) error {
 	return tabletserver.Run(ctx, tabletserver.Config{
-		Name: p.Name, Addr: p.Listener.Addr().String(), Listener: p.Listener, Registry: p.Registry, Pool: p.Pool,
+		Name: p.Name, Addr: p.Listener.Addr().String(), Listener: p.Listener, Registry: p.Registry, Pool: p.Pool, LeaseTTL: o.LeaseTTL,
 		MemtableBytes: o.BufferBytes, LogBytes: o.LogBytes, CacheBytes: cmp.Or(o.CacheBytes, 64<<20),
 		PackBytes: o.PackBytes, Abort: p.Abort, Clock: p.Clock, Log: p.Log, Ready: p.Ready, GatewayLease: p.GatewayLease, HandedOver: p.HandedOver,
+		Gate: cmp.Or(p.Gate, admit.NewGate(ServerCores, nil)),
 	})
 }
 
-func (c *Cluster) start(name string, run func(context.Context, Parts) error) *Node {
+func (c *Cluster) start(name string, machine clock.Machine, run func(context.Context, Parts) error) *Node {
 	listener, err := rpc.TCP{}.Listen(c.Stores.NewAddr())
 	if err != nil {
 		c.t.Fatal(err)
@@ -199,7 +214,7 @@ func (c *Cluster) start(name string, run func(context.Context, Parts) error) *No
 	out := &output{t: c.t, diary: &c.diary}
 	p := Parts{
 		Name: name, Listener: listener, Pool: rpc.NewPool(rpc.TCP{}), Registry: c.Registry, Abort: abort, Ready: func() { close(ready) },
-		Log: slog.New(slog.NewTextHandler(out, nil)).With("node", name), Clock: c.options.Clock,
+		Log: slog.New(slog.NewTextHandler(out, nil)).With("node", name), Clock: machine,
 	}
 	go func() {
 		defer close(n.ended)

@@ -25,6 +25,7 @@ import (
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/intake"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
 
@@ -101,7 +102,7 @@ func TestNoExtremeHTTPRequestEndsANode(t *testing.T) {
 	t.Parallel()
 	r, random, mux := startWithTarget(t), testkit.Rand(t), http.NewServeMux()
 	native := client.New(r.pool, r.Seeds())
-	httpapi.Mount(r.ctx, mux, func(*http.Request) (*client.Client, error) { return native, nil }, trueClock{}, metrics.NewCalls(prometheus.NewRegistry(), "http"))
+	httpapi.Mount(r.ctx, mux, func(*http.Request) (*client.Client, error) { return native, nil }, trueClock{}, intake.New(nil), metrics.NewCalls(prometheus.NewRegistry(), "http"))
 	send := func(method, target, body string) *httptest.ResponseRecorder {
 		if method == http.MethodGet {
 			body = ""

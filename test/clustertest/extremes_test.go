@@ -61,9 +61,8 @@ func TestAPackedFieldThatComesAsAListIsRefused(t *testing.T) {
 	cells := blocktest.Block([]cell.Cell{{Row: key(1), Family: []byte("f"), Kind: cell.Put}}).Encode(nil, block.Fast)
 	shared := r.asLists(wire.SharedWrite{Table: at.Table, Cells: cells, Shares: wire.Shares{{Entries: 5}, {Entries: -4}}})
 	for name, err := range map[string]error{
-		"shares":   r.sendRaw(at.Owner.Addr, string(wire.RelayWrite), shared),
-		"outcomes": r.sendRaw(at.Owner.Addr, string(wire.RelayOutcomes), shared),
-		"cuts":     r.sendRaw(r.Masters[0].Addr, string(wire.CreateTable), r.asLists(map[string]any{"Name": "u", "Cuts": cuts(3, 1)})),
+		"shares": r.sendRaw(at.Owner.Addr, string(wire.RelayWrite), shared),
+		"cuts":   r.sendRaw(r.Masters[0].Addr, string(wire.CreateTable), r.asLists(map[string]any{"Name": "u", "Cuts": cuts(3, 1)})),
 	} {
 		if !errs.Is(err, errs.Invalid) {
 			t.Errorf("%s: got %v", name, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/clustertest"
@@ -61,7 +62,7 @@ func TestBugATabletRefusesADropThatWasJudgedByAnEarlierDefinition(t *testing.T) 
 	r.must(r.client.AlterTable(r.ctx, "t", tern.SetProtected(true)))
 	row := r.rows(r.catalog(), "t")[0]
 	for i, version := range []uint64{row.Schema - 1, row.Schema} {
-		order := control.Order{Verb: control.DropRows, Tablets: []wire.Location{row.Location}, Version: version}
+		order := control.Order{Verb: control.DropRows, Rows: keys.Set{{}}, Tablets: []wire.Location{row.Location}, Version: version}
 		r.must(second(control.Do.Call(r.ctx, r.pool, row.Owner.Addr, &control.For[control.Order]{Incarnation: row.Owner.Incarnation, Request: order})))
 		if rows := r.count(table); rows != 1-i {
 			t.Errorf("a drop for version %d left %d rows in a tablet of version %d", version, rows, row.Schema)

@@ -32,6 +32,7 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/internal/tabletserver/relay"
 	"github.com/terntables/tern/test/clustertest"
 )
@@ -225,11 +226,11 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 func TestADropWithATicketThatWasNeverIssuedIsRefused(t *testing.T) {
 	r := start(t, clustertest.Options{Servers: 1})
 	r.create("t")
-	_, err := wire.DropRows.Call(r.ctx, r.pool, r.Masters[0].Addr, &wire.DropRowsRequest{Name: "t", Ticket: 1 << 60})
+	_, err := wire.DropRows.Call(r.ctx, r.pool, r.Masters[0].Addr, &wire.DropRowsRequest{Name: "t", Rows: keys.Set{{}}, Ticket: 1 << 60})
 	if !errs.Is(err, errs.Invalid) {
 		t.Errorf("got %v", err)
 	}
-	_, err = wire.DropRows.Call(r.ctx, r.pool, r.Masters[0].Addr, &wire.DropRowsRequest{Name: "t"}) // As an older client sends it.
+	_, err = wire.DropRows.Call(r.ctx, r.pool, r.Masters[0].Addr, &wire.DropRowsRequest{Name: "t", Rows: keys.Set{{}}}) // Without a ticket.
 	r.must(err)
 	if row := r.rows(r.catalog(), "t")[0]; row.Ticket == 0 || row.Ticket == 1<<60 {
 		t.Errorf("the tablet has ticket %d", row.Ticket)
@@ -252,7 +253,7 @@ func (r *rig) samples() map[string]any {
 		string(wire.Split): one, string(wire.Move): one, string(wire.Merge): one,
 		string(wire.CreateTable):    wire.CreateTableRequest{Name: "other", Families: changes, Cuts: wire.Cuts{}.Append(cuts(3, 1)...)},
 		string(wire.AlterTable):     wire.AlterTableRequest{Name: "target", Changes: changes},
-		string(wire.DropRows):       wire.DropRowsRequest{Name: "target", Range: keys.Single(key(1))},
+		string(wire.DropRows):       wire.DropRowsRequest{Name: "target", Rows: keys.Set{keys.Single(key(1))}},
 		string(wire.Locate):         wire.LocateRequest{Table: at.Table, Key: key(1), Before: true, Ahead: 2},
 		string(wire.Forward):        at,
 		string(wire.Unflushed):      wire.UnflushedRequest{Table: at.Table},
@@ -260,8 +261,6 @@ func (r *rig) samples() map[string]any {
 		string(wire.Write):          wire.WriteRequest{Table: at.Table, Cells: blocktest.Block([]cell.Cell{put}).Encode(nil, block.Fast), Entries: []int{1}},
 		string(wire.RelayWrite):     shared,
 		string(relay.Deliver):       shared,
-		string(wire.RelayOutcomes):  shared,
-		string(wire.AskOutcome):     wire.OutcomeRequest{Table: at.Table, BootID: 1},
 		string(wire.CheckAndMutate): wire.CheckAndMutateRequest{Table: at.Table, Row: key(1), Then: []cell.Cell{put}},
 		string(wire.Modify):         wire.ModifyRequest{Table: at.Table, Row: key(1), Steps: []wire.Step{{Family: put.Family, Increment: new(int64(1))}}},
 		string(wire.PutIfAbsent):    wire.PutIfAbsentRequest{Table: at.Table, Row: key(1), Puts: []cell.Cell{put}},
@@ -273,7 +272,7 @@ func (r *rig) samples() map[string]any {
 		string(control.Prepare):     to(at, at),
 		string(control.ExpireLog):   to(at, rpc.None{}),
 		string(control.Close):       to(at, rpc.None{}),
-		string(control.InUse):       to(at, rpc.None{}),
+		string(control.InUse):       to(at, storerpc.NewFilter(1)),
 		string(control.LogRows):     to(at, rpc.None{}),
 		string(control.Held):        to(at, []keys.Range{{}}),
 		string(control.Discard):     to(at, ids.Table(1<<40)),

@@ -33,7 +33,7 @@ func TestBugAnOwnerStoresCellsThatARelayHasDamaged(t *testing.T) {
 			Shares: wire.Shares{{ShareValidity: terms, Entries: 1}}, Sums: []uint64{summer.Sum(at.Table, terms.Name)},
 		})
 		r.must(err)
-		return len(receipt.Refused) == 0
+		return len(receipt.Failures) == 0
 	}
 	for sound := false; !sound; { // On busy cores a share's time can run out.
 		sound = applied(func(*cell.Cell) {})

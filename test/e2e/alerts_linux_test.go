@@ -44,6 +44,8 @@ var alertScenarios = []struct {
 	{"merges fall behind", "TernWritesThrottled", mergesFallBehind},
 	{"the bucket of sorted files fails", "TernLogTooLong", flushesFail},
 	{"the off-site bucket fails", "TernOffsiteCopyOld", offsiteBucketFails},
+	{"a streamed table's log cannot be sealed", "TernStreamStalled", streamStalls},
+	{"a follower dies", "TernReplicaBehind", followerDies},
 	{"etcd fills", "TernEtcdFilling", etcdFills},
 	{"a certificate has a week left", "TernCertificateExpiring", certificateRunsOut},
 	{"the clocks are a year ahead of the records", "TernClockOff TernTimeInDoubt", clocksLeap},
@@ -353,6 +355,27 @@ func offsiteBucketFails(s *stage) func() {
 	s.tern("offsite start %s/far --every 5s", bucket.URL).succeeds()
 	s.prometheus.await("tern_offsite_age_seconds < Inf")
 	return func() { bucket.Set(s3test.Drop) }
+}
+
+func streamStalls(s *stage) func() {
+	fault := serverDiesWithItsLog(s)
+	s.tern("stream enable %s", rigTable).succeeds()
+	s.prometheus.await("tern_streams == 1")
+	return fault
+}
+
+func followerDies(s *stage) func() {
+	s.needRoom(8 << 30)
+	dir, err := os.MkdirTemp(memoryDisk, "tern-alerts-")
+	must(s.t, err)
+	s.t.Cleanup(func() { must(s.t, os.RemoveAll(dir)) })
+	source := startRig(s.t, local.Options{Dir: dir, Servers: 1})
+	source.must(source.client.CreateTable(source.ctx, api.Schema{Name: "followed"}))
+	source.must(source.client.EnableStream(source.ctx, "followed", 0))
+	s.start(local.Options{})
+	follower := s.tern("follow followed --source %s", dir)
+	s.prometheus.await("tern_replicas == 1 and tern_replicas_seeding == 0")
+	return func() { follower.Kill() }
 }
 
 // The quota cannot be set, and to fill it through etcd would take minutes. So the database grows while its master is stopped.

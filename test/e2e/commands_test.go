@@ -77,7 +77,7 @@ func TestDataCommands(t *testing.T) {
 
 	contains(t, "check", c.run("check"), "All is well")
 	contains(t, "check --json", c.run("check --wait 60s --json"), `"problems":[]`)
-	contains(t, "status", c.run("status"), "Nothing needs a person", "master-1 leads", "3 of 3 storage nodes")
+	contains(t, "status", c.servedStatus(), "Nothing needs a person", "master-1 leads", "3 of 3 storage nodes")
 	contains(t, "status", c.run("status --all"), "server-3", "store-3")
 }
 

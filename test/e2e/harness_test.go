@@ -145,3 +145,13 @@ func (p *process) becomesHealthy(addr string) *process {
 	})
 	return p
 }
+
+// servedStatus returns the first status that does not merely await the servers' word that they serve every tablet.
+func (c *cluster) servedStatus() (status string) {
+	c.t.Helper()
+	eventually(c.t, "the status counts every tablet as served", func() bool {
+		status = c.run("status")
+		return !strings.HasPrefix(status, "NOT ALL IS SERVED")
+	})
+	return status
+}

@@ -138,6 +138,7 @@ func (r *rig) await(what string, try func() error) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	r.Logf("%s after %.1f s", what, time.Since(began).Seconds())
+	testkit.NoteIfClose(r, began, timeout)
 }
 
 // rowKey deals rows out to all tablets.

@@ -40,6 +40,7 @@ var grants = map[string]api.Grants{
 	"reader": {Read: []string{"t"}}, "writer": {Write: []string{"t"}}, "both": {Read: []string{"t"}, Write: []string{"t"}},
 	"owner": {Admin: []string{"t"}}, "neighbour": {Admin: []string{rigTable}}, "monitor": {Monitor: true},
 	"all-data": {Read: []string{"*"}, Write: []string{"*"}}, "admin": {Admin: []string{"*"}}, "revoked": {Admin: []string{"*"}},
+	"follower": {Follow: []string{"t"}},
 }
 
 // Who may do what, beside nodes. It is written out here, apart from the code that decides.
@@ -47,8 +48,9 @@ const (
 	admins    = "admin"
 	monitors  = admins + " monitor"
 	owners    = admins + " owner"
+	followers = owners + " follower"
 	updaters  = owners + " both all-data"
-	readers   = updaters + " reader"
+	readers   = updaters + " reader follower"
 	writers   = updaters + " writer"
 	users     = readers + " writer"
 	bearers   = users + " neighbour monitor"
@@ -59,14 +61,15 @@ const (
 
 // allowed has all that is not for admins alone. Native calls with a dot are for nobody.
 var allowed = map[string]string{
-	"label": bearers, "trace": bearers, "timeline": bearers, "elapsed": bearers, "call-off": bearers, "renew-terms": bearers, "confirm-terms": bearers, "tunnel": bearers,
+	"label": bearers, "trace": bearers, "timeline": bearers, "elapsed": bearers, "call-off": bearers, "renew-terms": bearers, "confirm-terms": bearers, "inquire": bearers, "tunnel": bearers,
 	"directory": bearers, "history": bearers, "list-tables": bearers, "describe": users, "locate": users, "forward": users, "status": monitors,
-	"relay-groups": bearers, "relay-readings": bearers, "relay-write": writers, "relay-outcome": writers, "relay-outcomes": writers,
-	"unflushed": users, "last-drop": users, "reserve-timestamps": writers, "cluster-time": bearers,
+	"relay-groups": bearers, "relay-readings": bearers, "relay-write": writers,
+	"unflushed": users, "last-drop": users, "reserve-timestamps": writers, "cluster-time": bearers, "departed": bearers,
 	"read": readers, "reduce": readers, "write": writers, "put-if-absent": writers, "check-and-mutate": updaters, "modify": updaters,
-	"create-table": owners, "alter-table": owners, "drop-table": owners, "drop-rows": owners, "drop-ticket": owners,
-	"call-off-drops": owners,
-	"flush":          owners, "compact": owners, "split": owners, "move": owners, "merge": owners,
+	"create-table": owners, "alter-table": owners, "drop-table": owners, "drop-rows": owners, "list-drops": owners, "drop-ticket": owners,
+	"call-off-drops": owners, "enable-stream": owners, "disable-stream": owners, "watch-stream": readers,
+	"report-replica": followers, "get-replica": owners, "claim-replica": owners, "advance-replica": owners, "promote": owners, "consistency": users,
+	"flush": owners, "compact": owners, "split": owners, "move": owners, "merge": owners,
 
 	"Check": bearers, "List": bearers, "Watch": bearers, "ServerReflectionInfo": bearers, "PingAndWarm": bearers, "ListTables": bearers,
 	"GetInstance": bearers, "ListInstances": bearers, "GetCluster": bearers, "ListClusters": bearers,

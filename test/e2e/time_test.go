@@ -56,7 +56,7 @@ func TestUpAfterANightOffNeedsNoPersonAndTellsOfTheLag(t *testing.T) {
 	c = c.restartAfterANightOff()
 	equal(t, "tern up asks for a person", strings.Contains(c.up.Stdout.String(), "NEEDS"), false)
 	contains(t, "tern up", c.up.Stdout.String(), "expire up to 12h")
-	contains(t, "the status", c.run("status"), "Nothing needs a person", "expire up to 12h")
+	contains(t, "the status", c.servedStatus(), "Nothing needs a person", "expire up to 12h")
 	c.run("put aging new f:v=today")
 	client, err := goclient.Connect(t.Context(), c.node("master-1").Addr)
 	must(t, err)

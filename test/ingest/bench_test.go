@@ -231,6 +231,25 @@ func measureImport(b *testing.B, firstColumn, endColumn int) {
 	}
 }
 
+// BenchmarkExport times the whole command, on the cluster's cores. Its readings are in sorted files.
+func BenchmarkExport(b *testing.B) {
+	r := newBenchRig(b)
+	f := r.newFleet(0)
+	r.writeLines("in.jsonl", "", func(seq int) string { return string(f.message(seq).value) })
+	r.tern("import readings in.jsonl --key {device}#{time}").exits(0)
+	r.tern("compact readings").exits(0)
+	r.cores = *clusterCores
+	for _, file := range []string{"wide.parquet --wide", "wide.csv --wide", "wide.jsonl --wide", "cells.parquet"} {
+		b.Run(strings.Fields(file)[0], func(b *testing.B) {
+			began := time.Now()
+			command := r.tern("export readings %s", file)
+			command.exits(0, fmt.Sprint(*readings*len(columns), " cells"))
+			reportRate(b, *readings, began)
+			b.ReportMetric((command.Cmd.ProcessState.UserTime()+command.Cmd.ProcessState.SystemTime()).Seconds()*1e6/float64(*readings), "cpu-µs/reading")
+		})
+	}
+}
+
 func (r *rig) writeLines(name, header string, line func(seq int) string) {
 	file, err := os.Create(filepath.Join(r.dir, name))
 	testkit.Check(r, err)

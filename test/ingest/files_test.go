@@ -50,6 +50,28 @@ func TestDuckDBReadsAnExportAndWritesWhatAnImportReads(t *testing.T) {
 	r.tern("import readings odd.parquet --key {device}").exits(1, "column span", "cast it to text")
 }
 
+func TestDuckDBReadsTheWideShardsOfADayThatCameInSeveralFiles(t *testing.T) {
+	t.Parallel()
+	r := newSmallRig(t)
+	writeFile(t, r.dir, "1.csv", "device,time,speed\na,2027-01-07T09:00:00Z,1\na,"+nine+",2\nb,"+nine+",3\n")
+	writeFile(t, r.dir, "2.csv", "device,time,speed\nc,2027-01-08 10:00,4\n")
+	writeFile(t, r.dir, "3.jsonl", `{"device":"z","time":"`+nine+`","speed":5,"note":"a,\"b\""}`+"\n")
+	const load = "import readings 1.csv 2.csv 3.jsonl --key {device}#{time}"
+	r.tern(load).exits(1, "2.csv:2: ", "Failed: 2.csv", "1 of 3 files")
+	r.tern(load+" --resume").exits(1, "2.csv: an earlier run said")
+	r.tern(load+" --resume --time-zone UTC").exits(0, "Imported 1 cell", "table: 3, of which an earlier run imported 2")
+
+	r.tern("export readings x.csv --shard 3/2").exits(1, "bad --shard")
+	r.tern("export readings x.csv --shard 1/2 --from now-1d").exits(1, "as dates")
+	for format, reader := range map[string]string{"parquet": "read_parquet", "csv": "read_csv", "jsonl": "read_json"} {
+		for shard := range 2 {
+			r.tern("export readings day-%d.%s --wide --from 2027-01-08T00:00:00Z --to 2027-01-09T00:00:00Z --shard %[1]d/2", shard, format).exits(0)
+		}
+		query := `SELECT count(*), sum("r:speed"::DOUBLE), max("r:note"), epoch_us(min(timestamp)) FROM ` + reader + `('day-*.` + format + `', union_by_name = true)`
+		testkit.Equal(t, "what DuckDB reads of "+format, r.duckDB(query), `[(4, 14.0, 'a,"b"', 1799398800000000)]`)
+	}
+}
+
 func TestTheCommandsOfTheManualWork(t *testing.T) {
 	t.Parallel()
 	kafka, mosquitto, r := startKafka(t, kafkaOptions{}), startMosquitto(t, "", ""), newRig(t, local.Options{Servers: 1})

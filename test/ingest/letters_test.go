@@ -107,3 +107,21 @@ func TestBugABridgeWritesIfItsTableIsSlowToRead(t *testing.T) {
 	r.send(mosquitto.publisher(), "a", 1, "new")
 	b.until("it is written", func() bool { return b.written() == 1 })
 }
+
+func TestAMessageBeyondTheFutureLimitIsSetAsideUntilTheLimitIsLifted(t *testing.T) {
+	withEachBroker(t, func(r *rig, command string, publish publisher) {
+		r.tern("table alter readings --max-future 1h").exits(0)
+		b, ahead := r.bridge("%s --max-bad 1", command), reading("b", time.Now().AddDate(1, 0, 0).Format(time.RFC3339), `"ahead"`)
+		past := time.Now().Add(-time.Minute).Format(time.RFC3339)
+		testkit.Check(r, publish(r.Context(), reading("a", past, `"right"`), ahead, reading("c", past, `"right"`)))
+		b.until("all are settled", func() bool { return b.written()+int(b.metric(`tern_ingest_set_aside_total{reason="bad"}`)) == 3 })
+		b.stop()
+		testkit.Equal(r, "the rows", [2]int{r.having("right"), r.having("ahead")}, [2]int{2, 0})
+		reasons, _ := r.letters()
+		contains(r, reasons[string(ahead.value)], "max-future")
+		r.tern("ingest replay readings --key {device}#{time}").exits(1)
+		r.tern("table alter readings --max-future off").exits(0)
+		r.tern("ingest replay readings --key {device}#{time}").exits(0)
+		testkit.Equal(r, "the rows from the future", r.having("ahead"), 1)
+	})
+}

@@ -55,7 +55,7 @@ func unescape(text string) []byte {
 	})
 }
 
-func anyServer() *node { return pick(nodes[5:9]...) }
+func anyServer() *node { return pick(allServers()...) }
 
 // ask returns the whole of an answer, or an error if it broke off.
 func (n *node) ask(ctx context.Context, method, path string, query url.Values, body []byte) (status int, answer []byte, _ error) {

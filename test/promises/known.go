@@ -24,7 +24,8 @@ import (
 // knownFaults are the faults and requests behind known bugs, each under its bug's number. They are the second part of a run.
 var knownFaults = []*fault{
 	{"B1 callers leave a paused gateway, whose server is fenced", recovery, p(6, 10), 0, func(b *blow) { leaveGateway(b, true) }},
-	{"B1 callers leave a paused gateway, whose lease holds", recovery, nil, 0, func(b *blow) { leaveGateway(b, false) }},
+	{"B1 callers leave a gateway that is paused for 2 s", recovery, nil, 0, func(b *blow) { leaveGateway(b, false) }},
+	{"B1 callers leave a paused gateway, whose lease holds", recovery, nil, 0, withLongLeases(func(b *blow) { leaveGateway(b, false) })},
 	{"B2 writes are held past their repeat", recovery, nil, 0, func(b *blow) { holdWrites(b, false) }},
 	{"B2 writes are held, their senders reset, and their tablets moved", recovery, nil, 0, func(b *blow) { holdWrites(b, true) }},
 	{"B6 B7 B14 B15 B39 commands and patterns, with no fault", stall, nil, 0, func(*blow) { tryCommands() }},

@@ -27,15 +27,17 @@ var (
 	seed        = flag.Uint64("seed", 1, "decides the order of the faults, and their victims")
 	length      = flag.Duration("for", 0, "how long to deal faults; 0 deals each once")
 	only        = flag.String("only", "", "deal only the faults whose names match this pattern")
-	parts       = flag.String("parts", "12", "the digits of the parts whose faults are dealt: some of 1 and 2, or some of 3 to 6")
+	parts       = flag.String("parts", "127", "the digits of the parts whose faults are dealt: some of 1 and 2, or some of 3 to 6; and then 7 or not")
 	secure      = flag.Bool("tls", false, "use TLS and a token, in parts 4 to 6")
 	offsite     = flag.Bool("offsite", false, "keep an off-site copy, and restore it")
 	bucket      = flag.Bool("bucket", false, "keep the sorted files in a bucket")
 	bridges     = flag.Bool("bridges", false, "publish readings to MQTT bridges")
 	quotas      = flag.Bool("quotas", false, "keep filling a table to its size limit")
+	streams     = flag.Bool("streams", false, "follow a change stream")
 	oldProgram  = flag.String("old", "", "the program of an earlier version, for part 4")
 	rate        = flag.Int("rate", 20000, "readings a second of test/outside; 0 leaves it out")
 	serverFlags = flag.String("server-flags", "", "more flags for the servers")
+	serverCount = flag.Int("servers", 4, "how many servers there are")
 	settings    = flag.String("settings", "", "flags for tern settings")
 )
 
@@ -54,7 +56,7 @@ func main() {
 	log.SetFlags(log.Ltime | log.Lmicroseconds | log.LUTC)
 	log.Printf("seed %d, parts %s, TLS %v, only %q, rate %d, servers %q, settings %q; times in the record count from %s",
 		*seed, *parts, *secure, *only, *rate, *serverFlags, *settings, clock(0))
-	if !regexp.MustCompile(map[bool]string{false: `^([12]+|[3-6]+)$`, true: `^[456]+$`}[*secure]).MatchString(*parts) {
+	if !regexp.MustCompile(map[bool]string{false: `^([12]*|[3-6]+)7?$`, true: `^[456]+7?$`}[*secure]).MatchString(*parts) {
 		giveUp("parts 1 and 2 have one cluster, and parts 3 to 6 another. Only parts 4 to 6 can have TLS")
 	}
 	chosen := func(byPart ...[]*fault) (some []*fault) {
@@ -74,6 +76,8 @@ func main() {
 	createTables()
 	settle()
 	must(46, append([]string{"settings"}, strings.Fields(*settings)...)...)
+	enableStreams()
+	endStreams := startStreams()
 	running, stop := context.WithCancel(context.Background())
 	var load sync.WaitGroup
 	for _, job := range []func(context.Context){
@@ -86,7 +90,7 @@ func main() {
 	watchCalm(12)
 	endOffsite, endBridges, endQuota := startOffsite(), startBridges(), startQuota()
 
-	dice, round := rand.New(rand.NewPCG(*seed, 0)), chosen(faults, knownFaults, clockFaults, diskFaults, addressFaults, slices.Concat(relayFaults, journalFaults))
+	dice, round := rand.New(rand.NewPCG(*seed, 0)), chosen(faults, knownFaults, clockFaults, diskFaults, addressFaults, slices.Concat(relayFaults, journalFaults), loadFaults)
 	for until := now() + *length; len(round) > 0; {
 		dice.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
 		for _, f := range round {
@@ -100,6 +104,7 @@ func main() {
 	}
 	strike(faults[slices.IndexFunc(faults, func(f *fault) bool { return f.name == "power cut of all" })], 0)
 	endOutside()
+	endStreams()
 	endOffsite()
 	endBridges()
 	endQuota()

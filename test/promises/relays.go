@@ -19,7 +19,8 @@ import (
 // relayFaults strike relays, and make a server stall. With journalFaults they are part 6.
 var relayFaults = []*fault{
 	{"the relay is killed", recovery, p(1, 10), 0, func(b *blow) { loseRelay(b, kill); b.outlast() }},
-	{"the relay freezes, and its lease holds", recovery, p(10), 0, func(b *blow) { loseRelay(b, pause) }},
+	{"the relay freezes for 3 s", recovery, p(10), 0, func(b *blow) { loseRelay(b, pause) }},
+	{"the relay freezes, and its lease holds", recovery, p(10), 0, withLongLeases(func(b *blow) { loseRelay(b, pause) })},
 	{"the relay freezes until it is fenced", recovery, p(6, 10), 0, func(b *blow) { loseRelay(b, pause); b.outlast() }},
 	{"the relay loses power, and then its deputy freezes", recovery, p(1, 6, 10), 0, func(b *blow) {
 		loseRelay(b, cutPower)
@@ -28,9 +29,13 @@ var relayFaults = []*fault{
 	}},
 	{"packets to the relay are held", recovery, nil, 0, func(b *blow) { holdShares(b.relay()) }},
 	{"packets from the relay are held", recovery, nil, 0, func(b *blow) { b.relay(); holdShares(b.any("server")) }},
-	{"a server stops for 2 s of every 2.1", recovery, p(6, 10), 0, func(b *blow) { keepStalling(b.any("server"), 100*time.Millisecond) }},
-	{"a server stops for 2 s of every 2.7", recovery, p(6, 10), 0, func(b *blow) { keepStalling(b.any("server"), 700*time.Millisecond) }},
-	{"the catalog's server stops for 2 s of every 2.1", recovery, p(6, 10), 0, func(*blow) { keepStalling(catalogServer(), 100*time.Millisecond) }},
+	{"a server stops for 2 s of every 2.1", recovery, p(6, 10), 0, func(b *blow) { keepStalling(b.any("server"), 2, 0.1) }},
+	{"a server stops for 2 s of every 2.7", recovery, p(6, 10), 0, func(b *blow) { keepStalling(b.any("server"), 2, 0.7) }},
+	{"the catalog's server stops for 2 s of every 2.1", recovery, p(6, 10), 0, func(*blow) { keepStalling(catalogServer(), 2, 0.1) }},
+	{"a server with a long lease stops for 2 s of every 2.1", recovery, p(6, 10), 0, withLongLeases(func(b *blow) { keepStalling(b.any("server"), 2, 0.1) })},
+	{"a server with a long lease stops for 2 s of every 2.7", recovery, p(6, 10), 0, withLongLeases(func(b *blow) { keepStalling(b.any("server"), 2, 0.7) })},
+	{"the catalog's server, with a long lease, stops for 2 s of every 2.1", recovery, p(6, 10), 0, withLongLeases(func(*blow) { keepStalling(catalogServer(), 2, 0.1) })},
+	{"a server stops for 0.7 s of every 0.8", recovery, p(6, 10), 0, func(b *blow) { keepStalling(b.any("server"), 0.7, 0.1) }},
 }
 
 // metric returns 0 if the node does not answer.
@@ -199,8 +204,8 @@ func tabletsOf(n *node, tables ...string) (held int, _ error) {
 	return held, nil
 }
 
-// keepStalling lets a server run just enough to renew its lease. On busy cores it may lose that all the same, which shows nothing of P87.
-func keepStalling(n *node, awake time.Duration) {
+// keepStalling lets a server run just enough to renew its lease. It may be evicted for its silence all the same, or lose its lease, which shows nothing of P87.
+func keepStalling(n *node, stopped, awake float64) {
 	tables := []string{rowsTable, latestTable, tallTable, wideTable, metersTable}
 	if !within(90*time.Second, func() bool { // One that has stalled gets no tablets for a minute.
 		spread(members("server"))
@@ -215,13 +220,13 @@ func keepStalling(n *node, awake time.Duration) {
 	defer staller.Wait()
 	defer stop()
 	staller.Go(func() {
-		for rest(running, awake) {
+		for rest(running, time.Duration(awake*float64(time.Second))) {
 			pause(n)
-			rest(running, 2*time.Second)
+			rest(running, time.Duration(stopped*float64(time.Second)))
 			send(syscall.SIGCONT, n)
 		}
 	})
-	began, before := now(), fencesForStalling()
+	began, before := now(), fencesFor(stalling)
 	if count("servers that kept stalling"); !within(30*time.Second, func() bool {
 		held, err := tabletsOf(n, tables...)
 		return err == nil && held == 0 && now() > began+2*time.Second
@@ -230,15 +235,18 @@ func keepStalling(n *node, awake time.Duration) {
 		return
 	}
 	log.Printf("    the tablets of %s had moved after %.1f s", n, (now() - began).Seconds())
-	if sleep(5); fencesForStalling() > before {
+	if sleep(5); fencesFor(stalling) > before {
 		count("servers that were fenced for stalling", 87)
 	}
 }
 
-func fencesForStalling() (fences int) {
+// The masters' words for two causes of a fence.
+const stalling, silent = "it kept stalling", "it stopped answering the master"
+
+func fencesFor(cause string) (found int) {
 	for _, n := range members("master") {
 		said, _ := os.ReadFile(n.logFile())
-		fences += strings.Count(string(said), "it kept stalling")
+		found += strings.Count(string(said), cause)
 	}
-	return fences
+	return found
 }

@@ -110,7 +110,7 @@ func (g group) write() {
 		case "BulkWriter":
 			writeInBulk(ctx, table, ops, errs)
 		case "MutateRows":
-			mutateRows(ctx, ops, errs)
+			mutateRows(ctx, rowsPath, ops, errs)
 		}
 		return nil
 	})
@@ -192,8 +192,8 @@ func mutateEachRow(ctx context.Context, ops []*op, errs []error) {
 	})
 }
 
-func mutateRows(ctx context.Context, ops []*op, errs []error) {
-	request := &pb.MutateRowsRequest{TableName: rowsPath}
+func mutateRows(ctx context.Context, path string, ops []*op, errs []error) {
+	request := &pb.MutateRowsRequest{TableName: path}
 	for _, o := range ops {
 		request.Entries = append(request.Entries, o.entry())
 	}

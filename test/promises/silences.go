@@ -3,11 +3,13 @@ package main
 import (
 	"bytes"
 	"context"
+	"log"
 	"net/http"
 	"os"
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -82,17 +84,22 @@ func noteFence(n *node, blowBegan, at time.Duration, heard func() bool) {
 	silences.all = slices.DeleteFunc(silences.all, func(other *silence) bool { return other == s })
 }
 
-var fenceLine = regexp.MustCompile(`msg="fenced a server.* server=(server-[1-4]) `)
+var fenceLine = regexp.MustCompile(`msg="fenced a server.* server=(server-[0-9]+) .*why=(.*)`)
+
+// fences counts those that watchFences has seen.
+var fences atomic.Int64
 
 // watchFences goes by its own clock, since the masters' may be wrong.
 func watchFences(running context.Context) {
 	for read := map[*node]int{}; rest(running, 500*time.Millisecond); {
 		for _, master := range nodes[:5] {
-			log, _ := os.ReadFile(master.logFile())
-			news := log[read[master] : bytes.LastIndexByte(log, '\n')+1]
+			said, _ := os.ReadFile(master.logFile())
+			news := said[read[master] : bytes.LastIndexByte(said, '\n')+1]
 			read[master] += len(news)
 			for _, m := range fenceLine.FindAllSubmatch(news, -1) {
 				n := named(string(m[1]))
+				fences.Add(1)
+				log.Printf("    %s was fenced: %s", n, m[2])
 				go noteFence(n, lastBlowBegan(), now(), func() bool { return within(machineWait-clockError, n.hasJoined) })
 			}
 		}

@@ -18,7 +18,7 @@ func slowRequestsAt(at time.Duration) (said string) {
 		line string
 	}
 	var slow []request
-	for _, n := range nodes[5:9] {
+	for _, n := range allServers() {
 		log, _ := os.ReadFile(n.logFile())
 		for _, m := range slowRequest.FindAllStringSubmatch(string(log), -1) {
 			logged, _ := time.Parse(time.RFC3339, m[1])

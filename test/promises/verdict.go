@@ -32,9 +32,9 @@ var promises = map[int]string{
 	75: "abandoned attempts undo nothing", 76: "no read waits for the time", 77: "disks replaced in turn", 78: "copied folders",
 	79: "new addresses, names and paths", 80: "instances", 81: "protected tables",
 	82: "relayed writes", 83: "a lost relay costs under 1 s", 84: "journals", 87: "a server that keeps stalling",
-	88: "reductions", 89: "the HTTP API",
+	88: "reductions", 89: "the HTTP API", 277: "overload", 273: "broken connections", 275: "a long lease is waited out",
 	91: "a point has what was acknowledged", 92: "its rows are as they once were", 93: "the copy's age", 95: "a new site from the copy", 98: "carried log records",
-	85: "bridges", 101: "a table's size limit",
+	85: "bridges", 101: "a table's size limit", 271: "change streams",
 }
 
 var ledger = struct {

@@ -113,3 +113,22 @@ func TestARowDoesNotVanishAfterItsDropHasReturned(t *testing.T) {
 		testkit.Equal(st.t, "the row once the call had returned", first, "")
 	})
 }
+
+// The get comes first, and so meets the doubt in a read by key.
+func TestAGetWaitsForAWriteOfItsRowThatHasReturned(t *testing.T) {
+	const patience, stall = 200 * time.Millisecond, 2 * time.Second
+	onStage(t, calm(), func(st *stage) {
+		st.put("a", "old")
+		st.put("ab", "other")
+		for _, store := range st.stores {
+			time.AfterFunc(stall, store.SlowDisk(stall))
+		}
+		st.requireUnknown(put(st.within(patience), st.admin, "a", "new"))
+		rows, err := st.admin.Table(notes).GetMany(st.within(serviceLimit), [][]byte{[]byte("a"), []byte("ab")})
+		st.must(err)
+		for i, want := range []string{"new", "other"} {
+			value, _ := rows[i].Value("f", nil)
+			testkit.Equal(st.t, "row "+string(rows[i].Key), string(value), want)
+		}
+	})
+}

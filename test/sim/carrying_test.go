@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/internal/tabletserver/relay"
@@ -138,5 +141,42 @@ func TestAnOwnerSendsTheRecordThatAFrozenRelayHas(t *testing.T) {
 		later, _ := st.putMany("e", 10, time.Second)
 		st.owner.kill()()
 		st.must(st.servesAll(append(rows, later...), serviceLimit))
+	})
+}
+
+// A beat that left with the first owner to be free would keep the other waiting for a commit, and so on for ever.
+func TestOwnersKeepToOneBeatWhileTheDisksAreSlow(t *testing.T) {
+	onRelayStage(t, func(st *relayStage) {
+		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("z"), st.receiver.Name))
+		st.must(put(st.within(serviceLimit), st.writer, "z", "first"))
+		defer st.slowMessages(st.owner, 3*time.Millisecond, string(relay.Deliver))()
+		var beats tally
+		defer st.Intercept(func(s world.Step) world.Fate {
+			if s.What == "sync" {
+				time.Sleep(11 * time.Millisecond)
+			} else if s.Begins && s.What == string(relay.Deliver) {
+				beats.add(time.Now().Truncate(time.Millisecond).String(), 1)
+			}
+			return world.Proceed
+		})()
+		const writes, apart = 500, 4 * time.Millisecond
+		st.must(parallel.Times(st.within(serviceLimit), writes, writes, func(ctx context.Context, i int) error {
+			time.Sleep(time.Duration(i) * apart)
+			var b tern.Batch
+			b.Add(fmt.Append(nil, "d", i), note("v"))
+			b.Add(fmt.Append(nil, "z", i), note("v"))
+			return st.writer.Table(notes).Write(ctx, &b)
+		}))
+		beats.mu.Lock()
+		defer beats.mu.Unlock()
+		lone := 0
+		for _, deliveries := range beats.counts {
+			if deliveries == 1 {
+				lone++
+			}
+		}
+		if lone >= len(beats.counts)/5 {
+			t.Errorf("%d beats of %d had only one of the two owners", lone, len(beats.counts))
+		}
 	})
 }

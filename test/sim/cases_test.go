@@ -24,7 +24,7 @@ import (
 	"github.com/terntables/tern/test/sim/world"
 )
 
-// These are scenarios from docs/developing/failures.md, and the bugs of journal/060.
+// These are scenarios from test/sim/failures.md, and the bugs of journal/060.
 
 // cramped is a calm cluster whose servers have little memory and a short log.
 func cramped() setting {
@@ -200,6 +200,7 @@ func TestAnIncrementWhoseAnswerIsLostCountsOnceThoughItsTabletMoves(t *testing.T
 	onStage(t, calm(), func(st *stage) {
 		ctx, row := st.within(serviceLimit), []byte("a")
 		st.once(world.Lose, step(st.owner.Host, "modify", nil))
+		defer st.unasked()()
 		if _, err := st.admin.Table(notes).Increment(ctx, row, "f", nil, 1); !errors.Is(err, tern.ErrUnknown) {
 			st.t.Errorf("the outcome is %v, and should be unknown", err)
 		}

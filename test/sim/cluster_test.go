@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/meta/kv"
@@ -44,6 +45,10 @@ type cluster struct {
 	destroy    func()        // Ends every process for good.
 
 	remembered sync.Map // From a storage node's name to the last timeline.Position that it has synced.
+
+	burdens atomic.Int32 // While it is positive, calls take time: see callCost.
+	starved atomic.Bool  // Other programs leave each server one core.
+	madeWay atomic.Int64 // Counts the writes that were admitted as floods, or in the background.
 
 	shrunk atomic.Int64 // Unless it is zero, the capacity of the storage nodes that start from now on.
 }
@@ -79,6 +84,21 @@ func startCluster(t *testing.T, d *diary, s setting) *cluster {
 		return c.runStore(ctx, p, on, s)
 	})
 	c.servers = c.addNodes(s.machine+"server", cmp.Or(o.Servers, 3), func(ctx context.Context, p clustertest.Parts, on *world.Process) error {
+		p.Gate = admit.NewGate(clustertest.ServerCores, nil)
+		core := make(chan bool, 1)
+		p.Gate.Burden = func(flow admit.Flow, makesWay bool) {
+			if makesWay && flow.Class == admit.Write {
+				c.madeWay.Add(1)
+			}
+			if c.burdens.Load() > 0 && flow.Class != admit.Forward {
+				time.Sleep(callCost)
+			}
+			if c.starved.Load() {
+				core <- true
+				time.Sleep(callCost)
+				<-core
+			}
+		}
 		if s.gateways {
 			return following(ctx, p, on.Etcd(), continuity.FollowerConfig{}, withGateway(on, o.RunServer))
 		}

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/cluster/relaygroup"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/relay"
@@ -73,14 +73,33 @@ func (st *largeStage) expectAll(value string) {
 	}
 }
 
-func TestInALargeClusterWritersDoNotTurnToOwnersThatAreBrieflySilent(t *testing.T) {
+// The more writers its relays have, the longer each keeps to them.
+func TestACrowdsWritersDoNotTurnToOwnersThatAreBrieflySilent(t *testing.T) {
 	onLargeStage(t, func(st *largeStage) {
-		time.AfterFunc(5*time.Second, st.delayDeliveries(st.owners[0]))
-		if calls := st.callsOf(func() { st.must(st.writeAll("f", "second")) }); calls[string(wire.Write)] > 0 {
-			t.Errorf("the write took %v", calls)
-		}
+		defer st.crowdAt(st.relays[0], 2000)()
+		time.Sleep(25 * time.Second) // The writer hears of them with its next readings.
+		st.settleWriter()
+		time.AfterFunc(3*time.Second, st.delayDeliveries(st.owners[0]))
+		defer st.Intercept(func(s world.Step) world.Fate {
+			if s.Host == st.host && s.To == st.owners[0].Host && strings.Contains(s.What, "write") {
+				t.Errorf("the writer called the owner: %v", s)
+			}
+			return world.Proceed
+		})()
+		st.must(st.writeAll("f", "second"))
 		st.expectAll("second")
 	})
+}
+
+// crowdAt opens idle connections to a server.
+func (st *largeStage) crowdAt(n *node, writers int) (leave func()) {
+	host := st.NewHost("crowd")
+	crowd := host.Start()
+	for range writers {
+		_, err := crowd.Dial(st.within(serviceLimit), n.Name)
+		st.must(err)
+	}
+	return host.Kill
 }
 
 func TestInALargeClusterAWideWriteStillFindsOwnersThatNoRelayReaches(t *testing.T) {
@@ -151,8 +170,8 @@ func TestInALargeClusterASilentRelayCostsLessThanASecond(t *testing.T) {
 			onLargeStage(t, func(st *largeStage) {
 				defer fail(st.relieveRelay())()
 				defer st.Intercept(func(s world.Step) world.Fate {
-					if step(st.host, string(wire.AskOutcome), nil)(s) {
-						t.Errorf("the writer asked an owner itself: %v", s)
+					if s.Host == st.host && s.What == string(wire.RelayWrite) && slices.Contains(hostsOf(st.owners...), s.To) {
+						t.Errorf("the writer called an owner itself: %v", s)
 					}
 					return world.Proceed
 				})()
@@ -180,50 +199,61 @@ func TestInALargeClusterASilentRelayCostsLessThanASecond(t *testing.T) {
 	}
 }
 
-func TestInALargeClusterWritersKeepARelayThatIsOnlyBusy(t *testing.T) {
+// A call that is broken off costs its connection, which a crowd would make anew at a machine that is slow already.
+func TestWritersLeaveASlowRelayButKeepItsConnection(t *testing.T) {
 	onLargeStage(t, func(st *largeStage) {
-		defer st.slowMessages(st.relieveRelay(), 1500*time.Millisecond, string(wire.RelayWrite))()
+		slow := st.relieveRelay()
+		stop := st.slowMessages(slow, 1500*time.Millisecond, string(wire.RelayWrite))
+		began := time.Now()
 		calls := st.callsOf(func() { st.must(st.writeAll("f", "second")) })
-		if calls[string(wire.RelayWrite)] != 1 || calls[string(wire.RelayOutcomes)]+calls[string(wire.Write)] > 0 || calls[string(wire.RelayReadings)] > 4 {
-			t.Errorf("the write took %v", calls)
+		if time.Since(began) >= time.Second || calls[string(wire.RelayWrite)] != 2 || calls[string(wire.Write)] > 0 || calls[string(wire.RelayReadings)] > 4 {
+			t.Errorf("the write took %v and %v", time.Since(began), calls)
 		}
+		stop()
 		st.expectAll("second")
+		time.Sleep(2 * time.Second)
+		if !slices.Contains(st.host.Callees(), slow.Host) {
+			t.Error("the writer has hung up")
+		}
+		st.settleWriter()
+		back := st.once(world.Proceed, step(st.host, string(wire.RelayWrite), slow.Host))
+		st.must(st.writeAll("f", "third"))
+		st.await(back)
 	})
 }
 
-func TestInALargeClusterWritersKeepARelayWhoseMachineIsSlow(t *testing.T) {
+func TestASlowRelayMayStillAnswerWhatNoOtherCan(t *testing.T) {
 	onLargeStage(t, func(st *largeStage) {
 		slow := st.relieveRelay()
 		defer st.slowMessages(slow, 1500*time.Millisecond, string(wire.RelayWrite))()
-		defer st.Intercept(func(s world.Step) world.Fate {
-			if s.Begins && step(nil, string(relay.Deliver), slow.Host)(s) {
-				time.Sleep(400 * time.Millisecond)
-			}
-			return world.Proceed
+		defer st.always(world.Late, func(s world.Step) bool {
+			return s.Host == st.host && s.What == string(wire.RelayWrite) && s.To != slow.Host
 		})()
-		if calls := st.callsOf(func() { st.must(st.writeAll("f", "second")) }); calls[string(wire.RelayOutcomes)]+calls[string(wire.Write)] > 0 {
-			t.Errorf("the write took %v", calls)
+		began := time.Now()
+		if calls := st.callsOf(func() { st.must(st.writeAll("f", "second")) }); time.Since(began) > 1600*time.Millisecond || calls[string(wire.Write)] > 0 {
+			t.Errorf("the write took %v and %v", time.Since(began), calls)
 		}
 		st.expectAll("second")
 	})
 }
 
-func TestInALargeClusterASlowRelayMayStillAnswerWhatItsDeputyCannot(t *testing.T) {
-	for name, ownsARow := range map[string]bool{"the deputy is swamped": false, "the relay owns a row": true} {
-		t.Run(name, func(t *testing.T) {
+// Its own share comes to it through the next relay, late.
+func TestASlowRelayThatOwnsARowCausesNoDirectWrite(t *testing.T) {
+	for _, by := range []time.Duration{400 * time.Millisecond, time.Second} {
+		t.Run(by.String(), func(t *testing.T) {
 			onLargeStage(t, func(st *largeStage) {
-				slow, questions := st.relays[0], 0
-				if st.settleWriter(); !ownsARow {
-					slow, questions = st.relieveRelay(), 1
-				}
+				slow := st.relays[0]
+				st.settleWriter()
 				defer st.slowMessages(slow, 1500*time.Millisecond, string(wire.RelayWrite))()
-				defer st.slowMessages(st.relays[1], time.Second, string(wire.AskOutcome))()
-				defer st.always(world.Tardy, func(s world.Step) bool {
-					return s.Begins && step(st.relays[1].Host, string(relay.Deliver), slow.Host)(s)
+				defer st.Intercept(func(s world.Step) world.Fate {
+					if s.Begins && s.Host != slow.Host && step(nil, string(relay.Deliver), slow.Host)(s) {
+						time.Sleep(by)
+					}
+					return world.Proceed
 				})()
-				calls := st.callsOf(func() { st.must(st.writeAll("f", "second")) })
-				if calls[string(wire.RelayWrite)] != 1 || calls[string(wire.RelayOutcomes)] > questions || calls[string(wire.Write)] > 0 {
-					t.Errorf("the write took %v", calls)
+				began := time.Now()
+				if calls := st.callsOf(func() { st.must(st.writeAll("f", "second")) }); time.Since(began) > 1600*time.Millisecond || calls[string(wire.Write)] > 0 {
+					t.Errorf("the write took %v and %v", time.Since(began), calls)
 				}
 				st.expectAll("second")
 			})
@@ -331,12 +361,13 @@ func TestInALargeClusterAnOwnerThatIsCutOffFromItsRelayGetsItsWrites(t *testing.
 	}
 }
 
+// B541.
 func TestBugAWideWriteWaitsForAnOwnerThatOnlyTheRelaysMiss(t *testing.T) {
 	onLargeStage(t, func(st *largeStage) {
 		defer st.delayDeliveries(st.owners[0])()
 		began := time.Now()
 		if st.must(st.writeAll("f", "second")); time.Since(began) > 2*time.Second {
-			testkit.KnownBug(t, 541)("the write took %v", time.Since(began))
+			t.Errorf("the write took %v", time.Since(began))
 		}
 	})
 }

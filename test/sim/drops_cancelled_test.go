@@ -118,7 +118,7 @@ func TestADropEndsThoughItsRenewalsComeLate(t *testing.T) {
 
 // cancelAfterPauses has a write's server pause for longer than an attempt lasts, so many times. Then it pauses again, and a write is cancelled.
 func cancelAfterPauses(t *testing.T, pauses int) {
-	onStage(t, calm(), func(st *stage) {
+	onStage(t, patient(), func(st *stage) {
 		for i := range pauses {
 			st.put("a", "old")
 			time.AfterFunc(time.Duration(i+1)*1500*time.Millisecond, st.owner.Pause())
@@ -156,6 +156,7 @@ func TestBugACancelledWriteWaitsLongerWhileAttemptsRunOut(t *testing.T) {
 		client := st.through("slow client", func(n rpc.Network) rpc.Network { return overtaken{n, []byte("slow"), 3 * time.Second} })
 		defer client.Close()
 		st.must(client.Table(notes).Apply(st.within(serviceLimit), []byte("a"), note("old")))
+		defer st.unasked()()
 		resume := make(chan func(), 1)
 		time.AfterFunc(6500*time.Millisecond, func() { resume <- st.owner.Pause() }) // The third attempt is on its way.
 		defer func() { (<-resume)() }()

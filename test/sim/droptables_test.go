@@ -265,7 +265,7 @@ func TestATableIsOpenedWhenTheMasterThatClosedItDies(t *testing.T) {
 
 // The frozen server wakes believing in its lease. It must have been fenced, or have heard, before the drop is committed.
 func TestADropOfAFamilyWaitsForAFrozenServer(t *testing.T) {
-	onStage(t, calm(), func(st *stage) {
+	onStage(t, patient(), func(st *stage) {
 		st.put("a", "old")
 		thaw := st.owner.freeze()
 		stop := st.always(world.Lose, step(nil, string(control.Do), nil))
@@ -328,6 +328,30 @@ func TestBugDropsOfTablesStarveRecovery(t *testing.T) {
 		got, err := get(st.within(5*serviceLimit), st.admin, "a")
 		if took := time.Since(began); err != nil || got != "kept" || took > serviceLimit {
 			t.Errorf("the dead server's tablet served after %v, and gave %q: %v", took, got, err)
+		}
+	})
+}
+
+// B1096. Google's own tests give a few such drops, and much else, 2 s.
+func TestBugTablesThatAreDroppedTogetherWaitForOneRestEach(t *testing.T) {
+	const tables = 32
+	onStage(t, calm(), func(st *stage) {
+		name := func(i int) string { return fmt.Sprintf("old-%02d", i) }
+		for i := range tables {
+			st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: name(i), Families: []tern.Family{{Name: "f"}}}))
+		}
+		var dropping sync.WaitGroup
+		began := time.Now()
+		for i := range tables {
+			dropping.Go(func() {
+				if err := st.admin.DropTable(st.within(serviceLimit), name(i)); err != nil {
+					t.Errorf("dropping %s: %v", name(i), err)
+				}
+			})
+		}
+		dropping.Wait()
+		if took := time.Since(began); took > 5*time.Second { // One at a time, they take 7.
+			t.Errorf("%d drops took %v", tables, took)
 		}
 	})
 }

@@ -70,6 +70,17 @@ var questions = []struct {
 			st.t.Errorf("the read gave %q, %v", got, err)
 		}
 	}},
+	{"read", func(ctx context.Context, st *stage, c *tern.Client) { // A range takes another path at the server than a single row.
+		var got []string
+		for row, err := range c.Table(notes).Scan(ctx, tern.Prefix([]byte("a"))) {
+			st.must(err)
+			value, _ := row.Value("f", nil)
+			got = append(got, string(value))
+		}
+		if !slices.Equal(got, []string{"new"}) {
+			st.t.Errorf("the scan gave %q", got)
+		}
+	}},
 	{"check-and-mutate", func(ctx context.Context, st *stage, c *tern.Client) {
 		// On the old value it writes nothing, so no append tells the server of the fence.
 		then := []tern.Mutation{tern.DeleteColumn("f", []byte("x"))}
@@ -134,7 +145,7 @@ func TestAReplacedServersLateCommitsChangeNothing(t *testing.T) {
 		"split":      {Verb: control.Split, Keys: [][]byte{[]byte("c")}},
 		"merge":      {Verb: control.Merge},
 		"release":    {Verb: control.Release},
-		"drop rows":  {Verb: control.DropRows, Range: keys.Range{Start: []byte("e"), End: []byte("f")}},
+		"drop rows":  {Verb: control.DropRows, Rows: keys.Set{{Start: []byte("e"), End: []byte("f")}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, calm(), func(st *stage) {
@@ -278,7 +289,7 @@ func TestADropOfRowsThatMayHaveLandedIsNotCalledUndone(t *testing.T) {
 		st.inBackground(func(ctx context.Context) {
 			defer close(answered)
 			reply, err = control.Do.Call(ctx, st.pool, tablet.Owner.Addr, &control.For[control.Order]{
-				Incarnation: tablet.Owner.Incarnation, Request: control.Order{Verb: control.DropRows, Tablets: []wire.Location{tablet}},
+				Incarnation: tablet.Owner.Incarnation, Request: control.Order{Verb: control.DropRows, Rows: keys.Set{{}}, Tablets: []wire.Location{tablet}},
 			})
 		})
 		st.await(asleep)

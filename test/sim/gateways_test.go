@@ -11,6 +11,7 @@ import (
 	"github.com/terntables/tern/internal/app/bench/chaos/history"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable"
+	"github.com/terntables/tern/internal/gateway/intake"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
@@ -31,6 +32,8 @@ func gatewayAddr(server string) string { return server + "/bigtable" }
 // anyInstance is the host of a gateway whose cluster takes every instance name.
 type anyInstance struct{ *tabletserver.GatewayLease }
 
+func (anyInstance) KnowsInstance(schema.Instance) bool { return true }
+
 func (anyInstance) CheckInstance(schema.Instance) error { return nil }
 
 // withGateway runs a server beside its gateway, as package node does: the gateway serves until the tablets have been handed over.
@@ -46,7 +49,7 @@ func withGateway(on *world.Process, server func(context.Context, clustertest.Par
 		serving.Go(func() {
 			always := bigtable.Always(client.New(pool, []string{p.Name}))
 			// It fails only when the process is killed, which closes the listener.
-			_ = bigtable.ServeTLS(life, listener, nil, always, anyInstance{p.GatewayLease}, p.Log, metrics.NewCalls(nil, "gateway"))
+			_ = bigtable.ServeTLS(life, listener, nil, always, anyInstance{p.GatewayLease}, intake.New(p.Gate), p.Log, metrics.NewCalls(nil, "gateway"))
 		})
 		return server(ctx, p)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/terntables/tern/internal/app/httpapi"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/intake"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
 )
@@ -40,7 +41,7 @@ func (st *stage) serveHTTP(hosts int, keepAlive bool) (post func(body io.Reader)
 		port, err := st.NewHost(peers.Addr).Start().Listen("") // A host has only one.
 		st.must(err)
 		go calls.Serve(st.ctx, port)
-		httpapi.Mount(st.ctx, mux, func(*http.Request) (*client.Client, error) { return deputy, nil }, trueClock{}, timed)(peers)
+		httpapi.Mount(st.ctx, mux, func(*http.Request) (*client.Client, error) { return deputy, nil }, trueClock{}, intake.New(nil), timed)(peers)
 		listener, err := process.Listen("")
 		st.must(err)
 		server := &http.Server{Handler: mux, ReadHeaderTimeout: serviceLimit}

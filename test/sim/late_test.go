@@ -22,6 +22,7 @@ import (
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -30,6 +31,8 @@ type holder struct {
 	rpc.Network
 	mark   []byte
 	resets bool // It tells the sender that the connection has broken.
+	// forgets has the sender told at once that nobody knows the outcome. So only its own wait can make the held frame too late.
+	forgets bool
 	// cancellations is what becomes of the sender's calls of late.Cancel. By default they arrive.
 	cancellations fate
 	// wanted leaves late.Validity.Wanted in the held frame. By default it is taken out, as it would stop the attempt before the other defences.
@@ -67,6 +70,10 @@ type heldConn struct {
 
 func (c *heldConn) Write(data []byte) (int, error) {
 	h := c.holder
+	if h.forgets && methodOf(data) == string(wire.Inquire) {
+		_, err := c.Conn.Write(forgotten(data))
+		return len(data), err
+	}
 	if h.cancellations != arrive && methodOf(data) == string(late.Cancel) {
 		if h.cancellations == lost {
 			return len(data), nil
@@ -221,7 +228,7 @@ func TestAChangeThatHasEndedAsUnknownUndoesNobodysNext(t *testing.T) {
 				onStage(t, calm(), func(st *stage) {
 					client, h := st.behindHolder(mark)
 					defer client.Close()
-					h.resets = resets
+					h.resets, h.forgets = resets, true
 					limit := map[bool]time.Duration{false: 500 * time.Millisecond, true: serviceLimit}[resets]
 					st.requireUnknown(change(st.within(limit), client))
 					st.put("a", "new")
@@ -376,7 +383,7 @@ func methodOf(frame []byte) string {
 
 func rewritten(frame []byte, change func(request map[any]any) (changed bool)) []byte {
 	var request map[any]any
-	requestAt := nameAt + len(methodOf(frame))
+	requestAt := nameAt + len(methodOf(frame)) + rpc.HeadBytes
 	if codec.Unmarshal(frame[requestAt:], &request) != nil || !change(request) {
 		return frame
 	}

@@ -21,7 +21,7 @@ import (
 // outcomeStage has notes on every server, and holds each write to what its writer was told.
 type outcomeStage struct {
 	*stage
-	relays   []*node // The relay and its deputy.
+	relays   []*node // The first two.
 	happened *tally
 
 	acknowledged, overLimit atomic.Int64 // Counts of writes.
@@ -156,7 +156,6 @@ func (st *outcomeStage) strikeAtWrites(r *rand.Rand, count int) {
 func TestCarriedWritesOutliveRandomFaultsAndAPowerCut(t *testing.T) {
 	withSomeSeeds(t, 64, func(t *testing.T, seed uint64, happened *tally) {
 		r := rand.New(rand.NewPCG(seed, 1))
-		// To these writers twelve servers are a large cluster, in which they keep to the relay and its deputy.
 		simulateOutcomes(t, seed, pick(r, []int{5, 5, 5, 12}), happened, func(st *outcomeStage) {
 			syncTime := between(r, time.Millisecond, 10*time.Millisecond)
 			hasten := st.Intercept(func(s world.Step) world.Fate {

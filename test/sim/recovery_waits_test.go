@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/test/sim/world"
@@ -94,6 +96,24 @@ func TestNoReadWaitsForStorageNodesThatAreStarting(t *testing.T) {
 				}
 				time.Sleep(100 * time.Millisecond)
 			}
+		}
+	})
+}
+
+// B932. An overloaded server is slow to answer anything. So the calls that a recovery makes in a row must not grow with the number of tables.
+func TestBugARecoveryAmongSlowSurvivorsWaitsForEachTableInTurn(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		const tables, delay, limit = 100, 500 * time.Millisecond, 30 * time.Second
+		st.must(parallel.Times(st.within(serviceLimit), 10, tables, func(ctx context.Context, i int) error {
+			return st.admin.CreateTable(ctx, tern.Schema{Name: fmt.Sprint("other-", i), Families: oneFamily})
+		}))
+		st.put("a", "acknowledged")
+		defer all(st.cataloger.DelaySending(delay), st.receiver.DelaySending(delay))()
+		time.Sleep(5 * time.Second)
+		st.owner.kill()
+		killed := time.Now()
+		if st.recoversInTime(t.Errorf); time.Since(killed) > limit {
+			t.Errorf("the row was served after %v", time.Since(killed))
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 	"github.com/terntables/tern/test/sim/world"
 )
 
-// tallyRelaying counts the calls that carry writes, and the questions about them, until stop is called.
+// tallyRelaying counts the calls that carry writes, and those about relays, until stop is called.
 func (tr *trial) tallyRelaying(calls *tally) (stop func()) {
 	return tr.Intercept(func(s world.Step) world.Fate {
 		if (s.What == string(wire.Write) || strings.HasPrefix(s.What, "relay-") || s.What == string(relay.Deliver)) && s.Begins {
@@ -116,7 +117,7 @@ func TestOnlySmallSharesOfWideWritesAreRelayed(t *testing.T) {
 	})
 }
 
-// relayStage is a stage whose owner and receiver are neither the relay nor its deputy.
+// relayStage is a stage whose owner and receiver are neither of the first two relays.
 type relayStage struct {
 	*stage
 	relay  *node
@@ -155,6 +156,11 @@ func (st *relayStage) begin(ctx context.Context) <-chan error {
 	return ended
 }
 
+// isCopy matches the writer's calls to any other relay than the first.
+func (st *relayStage) isCopy(s world.Step) bool {
+	return step(st.host, string(wire.RelayWrite), nil)(s) && s.To != st.relay.Host
+}
+
 func (st *relayStage) holdDeliveries() (release func()) {
 	return st.Cut(hostsOf(st.relay), hostsOf(st.owner))
 }
@@ -168,13 +174,13 @@ func (st *relayStage) holdReceipts() (release func()) {
 
 func TestARelayKeepsItsBeatOnlyForWritersThatDoNotWaitForIt(t *testing.T) {
 	onRelayStage(t, func(st *relayStage) {
-		const writers, rounds, beat = 4, 50, 20 * time.Millisecond
+		const writers, rounds, beat = 4, 50, 10 * time.Millisecond
 		ctx, began := st.within(serviceLimit), time.Now()
 		st.must(parallel.Times(ctx, writers, writers*rounds, func(ctx context.Context, i int) error { return put(ctx, st.writer, fmt.Sprint("d", i), "v") }))
 		if took := time.Since(began); took > rounds*beat/2 {
 			t.Errorf("%d writers took %v for %d writes each", writers, took, rounds)
 		}
-		const writes, apart = 200, 5 * time.Millisecond
+		const writes, apart = 200, beat / 4
 		calls := st.callsOf(func() {
 			st.must(parallel.Times(ctx, writes, writes, func(ctx context.Context, i int) error {
 				time.Sleep(time.Duration(max(i, 2)) * apart) // The first few come together.
@@ -230,9 +236,9 @@ func TestALostRelayCostsLessThanASecondAndAppliesNothingTwice(t *testing.T) {
 	}
 }
 
-func TestALostRelaysSharesAreAskedAboutThroughItsDeputy(t *testing.T) {
+func TestALostRelaysSharesAreSentAgainThroughTheNext(t *testing.T) {
 	onRelayStage(t, func(st *relayStage) {
-		defer st.always(world.Lose, step(st.host, string(wire.AskOutcome), nil))()
+		defer st.always(world.Lose, step(st.host, string(wire.RelayWrite), st.owner.Host))()
 		defer st.holdReceipts()()
 		ended := st.begin(st.within(serviceLimit))
 		st.put("a", "new")
@@ -297,7 +303,7 @@ func TestAKilledWritersRelayedWriteUndoesNobodysNext(t *testing.T) {
 				time.Sleep(5 * time.Millisecond)
 				st.host.Kill()
 				want := next(st)
-				if close(release); time.Since(began) > wire.RelayTimeout*3/4 {
+				if close(release); time.Since(began) > late.RelayWindow*9/20 {
 					t.Errorf("the delivery was held for %v, so it may not have arrived", time.Since(began))
 				}
 				stop()
@@ -325,7 +331,7 @@ func TestARelayedWriteCannotLandOnceItsCallHasReturned(t *testing.T) {
 			return <-ended
 		},
 		"with no answer from its owner": func(st *relayStage) error {
-			defer st.always(world.Lose, step(st.host, string(wire.AskOutcome), nil))()
+			defer st.always(world.Lose, st.isCopy)()
 			return <-st.begin(st.within(serviceLimit))
 		},
 	} {
@@ -333,11 +339,13 @@ func TestARelayedWriteCannotLandOnceItsCallHasReturned(t *testing.T) {
 			onRelayStage(t, func(st *relayStage) {
 				release := st.holdDeliveries()
 				st.requireUnknown(write(st))
+				read := st.once(world.Proceed, step(nil, string(wire.RelayReadings), st.host))
 				release()
 				time.Sleep(2 * time.Second)
 				st.expect("a", "")
-				// The owner's clock may have stood still. Only a direct attempt calls the last one off.
-				if calls := st.callsOf(func() { st.must(put(st.within(serviceLimit), st.writer, "a", "new")) }); calls[string(wire.RelayWrite)] > 0 {
+				// The owner's clock may have stood still. Only a direct attempt calls the last one off, or a reading that has seen it run out.
+				settled := name == "with no answer from its owner" && read.hasSprung() // The others ask for none.
+				if calls := st.callsOf(func() { st.must(put(st.within(serviceLimit), st.writer, "a", "new")) }); calls[string(wire.RelayWrite)] > 0 && !settled {
 					t.Errorf("the next write took %v", calls)
 				}
 			})
@@ -363,7 +371,7 @@ func TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease(t *testing.T) {
 			onRelayStage(t, func(st *relayStage) {
 				ctx := gateway(st, st.within(3*time.Second))
 				var err error
-				if calls := st.callsOf(func() { err = put(ctx, st.writer, "a", "old") }); err == nil || calls[string(wire.RelayWrite)] != 1 {
+				if calls := st.callsOf(func() { err = put(ctx, st.writer, "a", "old") }); err == nil || calls[string(wire.RelayWrite)] == 0 {
 					t.Errorf("the write took %v, and ended with %v", calls, err)
 				}
 				st.expect("a", "new")
@@ -376,18 +384,90 @@ func TestARelayedWriteThatIsRefusedNeverLands(t *testing.T) {
 	onRelayStage(t, func(st *relayStage) {
 		release := st.holdDeliveries()
 		ctx, cancel := context.WithCancel(st.ctx)
-		defer st.Intercept(func(s world.Step) world.Fate {
-			if s.Host == st.host && s.What == string(late.Ask) { // It is about to send the write again.
-				cancel()
-			}
-			return world.Proceed
-		})()
+		ctx = client.WithTrace(ctx, client.Trace{Retrying: func(error) { cancel() }})
 		if err := <-st.begin(ctx); !errors.Is(err, tern.ErrRefused) {
 			t.Errorf("the write ended with %v", err)
 		}
 		release()
 		time.Sleep(time.Second)
 		st.expect("a", "")
+	})
+}
+
+// The first copy is held up on its way to the owner, and comes within its terms, after the call has returned.
+func TestALateCopyOfAShareDoesNothing(t *testing.T) {
+	for name, overtake := range map[string]func(*relayStage) (want string){
+		"the next was applied": func(st *relayStage) string {
+			st.must(put(st.within(serviceLimit), st.writer, "a", "old"))
+			st.must(put(st.within(serviceLimit), st.writer, "a", "new"))
+			return "new"
+		},
+		"the next was refused": func(st *relayStage) string {
+			var b tern.Batch
+			b.Add([]byte("a"), note("old"), tern.Put("later", nil, 1000, nil))
+			if err := st.writer.Table(notes).Write(st.within(serviceLimit), &b); !errors.Is(err, tern.ErrRefused) {
+				st.t.Errorf("a put to a missing family ended with %v", err)
+			}
+			st.must(st.admin.AlterTable(st.within(serviceLimit), notes, tern.AddFamily("later", tern.Rule{})))
+			return ""
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onRelayStage(t, func(st *relayStage) {
+				st.must(put(st.within(serviceLimit), st.writer, "b", "so that the relay's next call is a delivery"))
+				began, release := time.Now(), make(chan struct{})
+				var held atomic.Bool
+				defer st.Intercept(func(s world.Step) world.Fate {
+					if step(st.relay.Host, string(relay.Deliver), st.owner.Host)(s) && !held.Swap(true) {
+						<-release
+					}
+					return world.Proceed
+				})()
+				st.once(world.Lose, step(st.relay.Host, string(wire.RelayWrite), st.host))
+				want := overtake(st)
+				if close(release); time.Since(began) > late.RelayWindow*3/4 {
+					t.Errorf("the first copy was held for %v, so it may have run out", time.Since(began))
+				}
+				time.Sleep(time.Second)
+				st.expect("a", want)
+			})
+		})
+	}
+}
+
+func TestASlowOwnerHoldsUpNoOtherOwnersShares(t *testing.T) {
+	onRelayStage(t, func(st *relayStage) {
+		st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("z"), st.receiver.Name))
+		st.must(put(st.within(serviceLimit), st.writer, "z", "first"))
+		defer st.slowMessages(st.owner, 90*time.Millisecond, string(relay.Deliver))()
+		var longest time.Duration
+		calls := st.callsOf(func() { longest = st.longestBeside(st.writer, notes) })
+		if longest > 30*time.Millisecond || calls[string(wire.Write)] > 0 {
+			t.Errorf("a write to another owner took %v, and all took %v", longest, calls)
+		}
+	})
+}
+
+func TestWritersHearOfAMoveBeforeTheyMeetIt(t *testing.T) {
+	onRelayStage(t, func(st *relayStage) {
+		ctx := st.within(serviceLimit)
+		st.must(st.admin.Move(ctx, notes, []byte("z"), st.receiver.Name))
+		for range 2 {
+			st.must(put(ctx, st.writer, "z", "first"))
+		}
+		st.must(st.admin.Move(ctx, notes, []byte("a"), st.receiver.Name))
+		st.must(put(ctx, st.writer, "z", "second"))
+		var others tally
+		defer st.Intercept(func(s world.Step) world.Fate {
+			if s.Begins && s.Host == st.host {
+				others.add(s.What, 1)
+			}
+			return world.Proceed
+		})()
+		st.must(put(ctx, st.writer, "a", "moved"))
+		if st.expect("a", "moved"); len(others.counts) != 1 || others.counts[string(wire.RelayWrite)] != 1 {
+			t.Errorf("a write to the tablet took %v", others.counts)
+		}
 	})
 }
 
@@ -398,7 +478,7 @@ func TestARelayedWriteThatItsOwnerCannotRecallIsUnknown(t *testing.T) {
 			resume := make(chan struct{})
 			defer close(resume)
 			defer st.Intercept(func(s world.Step) world.Fate {
-				if s.What == string(wire.AskOutcome) {
+				if st.isCopy(s) {
 					<-resume
 				}
 				return world.Proceed

@@ -63,6 +63,12 @@ func runSchedule(t *testing.T, seed uint64, adjust func(*setting), happened *tal
 			defer tr.tallyRelaying(happened)()
 		}
 		v := tr.newVersions()
+		var more []fault
+		if s.surging {
+			surges := tr.newSurges()
+			defer surges.verify()
+			more = []fault{surges.fault()}
+		}
 		tr.underLoad(func() {
 			a, b, c, d := fork(r), fork(r), fork(r), fork(r)
 			stop := tr.inBackground(
@@ -72,7 +78,7 @@ func runSchedule(t *testing.T, seed uint64, adjust func(*setting), happened *tal
 				func(ctx context.Context) { v.keepWriting(ctx, d) },
 			)
 			defer stop()
-			tr.strike(r, happened)
+			tr.strike(r, happened, more...)
 		})
 		v.verify()
 		happened.add("versions with the server's time", len(v.acknowledged["a"]))
@@ -83,15 +89,19 @@ func runSchedule(t *testing.T, seed uint64, adjust func(*setting), happened *tal
 
 // strike begins some faults, and returns when all have ended. A schedule has only
 // a few kinds: with all at once, the cluster would seldom get far enough to go wrong.
-func (tr *trial) strike(r *rand.Rand, happened *tally) {
+// If more are given, every fourth is one of those.
+func (tr *trial) strike(r *rand.Rand, happened *tally, more ...fault) {
 	kinds := []fault{pick(r, faults), pick(r, faults), pick(r, faults), {"ambush", ambush}, pick(r, faults[:commonFaults])}
 	longestGap := pick(r, []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second})
 	var running sync.WaitGroup
 	defer running.Wait()
 	time.Sleep(between(r, 0, 2*time.Second))
-	for range 3 + r.IntN(8) {
+	for i := range 3 + r.IntN(8) {
 		time.Sleep(between(r, 0, longestGap))
 		f, lasts := pick(r, kinds), between(r, time.Millisecond, pick(r, []time.Duration{100 * time.Millisecond, 3 * time.Second, longestFault}))
+		if len(more) > 0 && i%4 == 1 {
+			f, lasts = pick(r, more), max(lasts, time.Second)
+		}
 		running.Go(tr.inflict(f, lasts, fork(r), happened))
 	}
 }

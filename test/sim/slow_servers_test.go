@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -80,14 +82,121 @@ func TestQueuedOrdersDoNotStarveAStoppingServersHandover(t *testing.T) {
 	})
 }
 
-func TestBugASlowServerKeepsItsTablets(t *testing.T) {
+// B536.
+func TestASlowServerGivesUpItsTabletsAndIsNotFenced(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
-		defer st.owner.DelaySending(600 * time.Millisecond)()
+		before := st.incarnations()
+		mend := st.owner.DelaySending(600 * time.Millisecond)
 		time.Sleep(serviceLimit)
 		st.put("a", "first")
 		began := time.Now()
-		if st.put("a", "second"); time.Since(began) > time.Second && st.rows(notes)[0].Owner.Name == st.owner.Name {
-			testkit.KnownBug(t, 536)("after a minute a write still takes %v, while other servers are idle", time.Since(began))
+		if st.put("a", "second"); time.Since(began) > stallLimit || st.rows(notes)[0].Owner.Name == st.owner.Name {
+			t.Errorf("after a minute a write still takes %v, while other servers are idle", time.Since(began))
 		}
+		status, err := st.admin.Status(st.within(serviceLimit))
+		if st.must(err); len(status.Needs) != 1 || !strings.HasPrefix(status.Needs[0], st.owner.Name+" answers much more slowly") {
+			t.Errorf("the status says %q", status.Needs)
+		}
+		mend()
+		st.eventually(serviceLimit, func(ctx context.Context) error { return st.admin.Move(ctx, notes, []byte("a"), st.owner.Name) })
+		st.expect("a", "second")
+		testkit.Equal(t, "the fenced servers", len(st.fenced(before)), 0)
+	})
+}
+
+func TestTheStatusNamesAStorageNodeForAsLongAsItIsSlow(t *testing.T) {
+	for _, delay := range []time.Duration{2500 * time.Millisecond, 7 * time.Second, 20 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.must(st.admin.Move(st.within(serviceLimit), notes, []byte("z"), st.receiver.Name))
+				defer all(st.keepWriting("a"), st.keepWriting("z"))()
+				slow := st.stores[0]
+				named := func() bool {
+					status, err := st.admin.Status(st.within(serviceLimit))
+					st.must(err)
+					return slices.ContainsFunc(status.Needs, func(need string) bool { return strings.Contains(need, slow.Name) })
+				}
+				mend := slow.SlowDisk(delay)
+				time.Sleep(20 * time.Second)
+				for began := time.Now(); time.Since(began) < serviceLimit; time.Sleep(time.Second) {
+					if !named() {
+						t.Fatalf("the status is clear after %v more", time.Since(began))
+					}
+				}
+				mend()
+				if time.Sleep(serviceLimit); named() {
+					t.Error("the status still names it, a minute after its disk became prompt")
+				}
+			})
+		})
+	}
+}
+
+// Writes and reads are under way when the fault comes, and must end soon after the tablets are back.
+func TestASilentMachineCostsItsTabletsLittleMoreThanASecond(t *testing.T) {
+	const detection = 1800 * time.Millisecond
+	for name, c := range map[string]struct {
+		victims func(*stage) []*node
+		within  time.Duration
+	}{
+		"a server":                {func(st *stage) []*node { return []*node{st.owner} }, detection},
+		"a server and the leader": {func(st *stage) []*node { return []*node{st.owner, st.master} }, 2 * detection},
+		"a zone, with the catalog": {func(st *stage) []*node {
+			return []*node{st.owner, st.cataloger, st.master, st.stores[0]}
+		}, 2*detection + time.Second},
+	} {
+		for how, fail := range map[string]func(*node) func(){"frozen": (*node).freeze, "off": func(n *node) func() { return n.powerOff(nil) }} {
+			t.Run(name+" "+how, func(t *testing.T) {
+				s := calm()
+				s.Servers, s.Masters = 6, 3
+				onStage(t, s, func(st *stage) {
+					st.put("a", "before")
+					time.Sleep(time.Second)
+					before, began, servers := st.incarnations(), time.Now(), 0
+					for _, n := range c.victims(st) {
+						defer fail(n)()
+						if slices.Contains(st.servers, n) {
+							servers++
+						}
+					}
+					var calls sync.WaitGroup
+					for i := range 6 {
+						calls.Go(func() {
+							time.Sleep(time.Duration(i) * 200 * time.Millisecond)
+							st.eventually(serviceLimit, func(ctx context.Context) error { return put(ctx, st.admin, fmt.Sprint("b", i), "v") })
+						})
+						calls.Go(func() {
+							time.Sleep(time.Duration(i) * 200 * time.Millisecond)
+							if st.expect("a", "before"); time.Since(began) > c.within {
+								t.Errorf("a read ended after %v", time.Since(began))
+							}
+						})
+					}
+					if calls.Wait(); time.Since(began) > c.within+stallLimit { // One whose outcome is unknown returns only when it can no longer land.
+						t.Errorf("the last write ended after %v", time.Since(began))
+					}
+					time.Sleep(lapse)
+					testkit.Equal(t, "the fenced servers", len(st.fenced(before)), servers)
+				})
+			})
+		}
+	}
+}
+
+func TestALeaderWhoseProcessIsGoneIsReplacedAtOnce(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		defer st.master.kill()()
+		time.Sleep(stallLimit)
+		if status, err := st.admin.Status(st.within(stallLimit)); err != nil || status.Leader == st.master.Name {
+			t.Errorf("got %+v, %v", status, err)
+		}
+	})
+}
+
+func TestAStandbyThatAloneMissesTheLeaderDeposesNobody(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		defer st.sever(hostsOf(st.master), hostsOf(st.otherMaster()))()
+		time.Sleep(serviceLimit)
+		testkit.Equal(t, "the terms", st.diary.count(": leading "), 1)
 	})
 }

@@ -23,6 +23,9 @@ type stage struct {
 	owner     *node // Has every tablet but the catalog's.
 	receiver  *node // Has none.
 	cataloger *node // Has the catalog.
+
+	stream   *streamed // These two are set by streamDuring.
+	atTheEnd func()
 }
 
 // onStage is simulateStage for a test that does nothing else.

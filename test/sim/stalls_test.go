@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/sim/world"
 )
@@ -79,7 +81,11 @@ func TestNoStoppedTabletWaitsForAMasterOrEtcd(t *testing.T) {
 	for name, change := range stoppers {
 		for what, fault := range faults {
 			t.Run(name+" while "+what, func(t *testing.T) {
-				onStage(t, calm(), func(st *stage) { st.strikeEachMessage(change, fault) })
+				s := calm()
+				if what == "the leader freezes" {
+					s = patient()
+				}
+				onStage(t, s, func(st *stage) { st.strikeEachMessage(change, fault) })
 			})
 		}
 	}
@@ -198,14 +204,47 @@ func TestLookUpsWaitForTheStorageNodesTogether(t *testing.T) {
 // One broken call casts doubt on all of a server's tablets, and the catalog cannot settle it.
 func TestARunningServerIsNotKeptWaitingByASilentCatalog(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
-		st.put("a", "first")
+		client := st.through("doubting client", func(n rpc.Network) rpc.Network { return rewriting{n, forgotten} })
+		defer client.Close()
+		st.must(put(st.within(serviceLimit), client, "a", "first"))
 		time.Sleep(time.Second)
-		defer st.cataloger.Pause()()
+		defer st.Cut(st.clients[len(st.clients)-1:], hostsOf(st.cataloger))() // One that is silent to all is soon replaced.
 		st.once(world.Lose, step(nil, "write", st.owner.Host))
-		st.requireUnknown(put(st.within(serviceLimit), st.admin, "b", "lost"))
-		st.must(put(st.within(time.Second), st.admin, "a", "second"))
-		if got, err := get(st.within(time.Second), st.admin, "a"); got != "second" {
+		st.requireUnknown(put(st.within(serviceLimit), client, "b", "lost"))
+		st.must(put(st.within(time.Second), client, "a", "second"))
+		if got, err := get(st.within(time.Second), client, "a"); got != "second" {
 			t.Errorf("got %q, %v", got, err)
+		}
+		roots, err := st.registry.Roots(st.within(serviceLimit))
+		if st.must(err); roots[0].Location.Owner.Name != st.cataloger.Name {
+			t.Error("the catalog has been recovered meanwhile, so it was not silent")
+		}
+	})
+}
+
+// B903. Those probes took all of a busy client's cores, so that no look-up ended in time.
+func TestBugEachRowProbesItsServerWhileTheCatalogIsSlow(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		client := st.through("doubting client", func(n rpc.Network) rpc.Network { return rewriting{n, forgotten} })
+		defer client.Close()
+		ctx, host := st.within(serviceLimit), st.clients[len(st.clients)-1]
+		st.must(put(ctx, client, "a", "first"))
+		defer st.Cut([]*world.Host{host}, hostsOf(st.cataloger))()
+		st.once(world.Lose, step(nil, "write", st.owner.Host))
+		st.requireUnknown(put(ctx, client, "b", "lost"))
+		var calls atomic.Int64
+		defer st.Intercept(func(s world.Step) world.Fate {
+			if s.Host == host && s.To == st.owner.Host && s.Begins {
+				calls.Add(1)
+			}
+			return world.Proceed
+		})()
+		var b tern.Batch
+		for i := range 1000 {
+			b.Add(fmt.Append(nil, "a", i), note("v"))
+		}
+		if st.must(client.Table(notes).Write(ctx, &b)); calls.Load() > 5 {
+			t.Errorf("one batch took %d calls to its server", calls.Load())
 		}
 	})
 }

@@ -151,6 +151,9 @@ func (p protocol) perform(t *testing.T, s setting, play func(st *stage, run func
 			time.Sleep(warmUp)
 			play(st, func(ctx context.Context) error { return p.run(ctx, st, table) })
 		})
+		if st.atTheEnd != nil {
+			st.atTheEnd()
+		}
 	})
 }
 
@@ -218,6 +221,11 @@ func (p protocol) choose(t *testing.T, points []point) (chosen []attack) {
 // attacks is choose, but a recovery has two shares. Three quarters of its steps are the recovery workers'
 // everyday calls to their logs, which must not crowd out the steps that are its own.
 func (p protocol) attacks(t *testing.T, points []point) []attack {
+	if slices.ContainsFunc(streamProtocols, func(other protocol) bool { return other.name == p.name }) {
+		points = slices.DeleteFunc(points, func(at point) bool { // The others are of writes and recoveries.
+			return !strings.Contains(at.name, "master") && !strings.HasSuffix(at.name, " catalog.swap")
+		})
+	}
 	if p.name != "recovery" {
 		return p.choose(t, points)
 	}
@@ -235,7 +243,7 @@ func (p protocol) attacks(t *testing.T, points []point) []attack {
 // TestEveryStep deals blows at the steps of each protocol, each to a new cluster
 // under load. With -runs 100000 it deals every blow at every step.
 func TestEveryStep(t *testing.T) {
-	for _, p := range protocols {
+	for _, p := range slices.Concat(protocols, streamProtocols) {
 		t.Run(p.name, p.attackSteps)
 	}
 }

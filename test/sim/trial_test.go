@@ -20,6 +20,7 @@ import (
 	"github.com/terntables/tern/internal/app/bench/chaos/traffic"
 	"github.com/terntables/tern/internal/app/bench/chaos/verdict"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/master/detector/judge"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/clustertest"
@@ -85,6 +86,7 @@ type setting struct {
 	machine string // If it is "HOST:", every node's address has that host.
 
 	gateways bool // Servers run their Bigtable gateways, and some of the traffic goes through those.
+	surging  bool // Surges are among a schedule's faults.
 	relayed  bool // Clients send every put that they can through a relay.
 
 	bucket    *world.Bucket // For off-site copies. It may be nil.
@@ -106,6 +108,13 @@ func calm() setting {
 		crowd: traffic.Crowd{Slots: 4, Writers: 1, Scanners: 1, BatchRows: 8, Rest: 200 * time.Millisecond, Tablets: 2},
 	}
 	s.tablets.Automatic = false
+	return s
+}
+
+// patient is calm for a test whose case is a node that pauses for seconds, and is not replaced. Its leases are the shortest that are waited out.
+func patient() setting {
+	s := calm()
+	s.LeaseTTL = judge.DefaultLease + 1
 	return s
 }
 

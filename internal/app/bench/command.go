@@ -1,5 +1,5 @@
 // Package bench is `tern bench`. Each scenario is a package: headline (which is
-// `tern bench fleet`), hotrange, overload, recovery, scale, history, queries and chaos.
+// `tern bench fleet`), hotrange, overload, surge, recovery, scale, history, queries, gets and chaos.
 //
 // All but chaos are put together from the same parts, which know nothing of them:
 //
@@ -17,14 +17,17 @@ import (
 
 	"github.com/terntables/tern/internal/app/bench/chaos"
 	"github.com/terntables/tern/internal/app/bench/features"
+	"github.com/terntables/tern/internal/app/bench/gets"
 	"github.com/terntables/tern/internal/app/bench/headline"
 	"github.com/terntables/tern/internal/app/bench/history"
 	"github.com/terntables/tern/internal/app/bench/hotrange"
 	"github.com/terntables/tern/internal/app/bench/overload"
+	"github.com/terntables/tern/internal/app/bench/patterns"
 	"github.com/terntables/tern/internal/app/bench/queries"
 	"github.com/terntables/tern/internal/app/bench/recovery"
 	"github.com/terntables/tern/internal/app/bench/scale"
 	"github.com/terntables/tern/internal/app/bench/scenario"
+	"github.com/terntables/tern/internal/app/bench/surge"
 )
 
 // Command returns `tern bench`.
@@ -38,7 +41,7 @@ func Command(connect scenario.Connect) *cobra.Command {
 	}
 	cmd.AddCommand(headline.Command(connect), hotrange.Command(connect), overload.Command(connect),
 		recovery.Command(connect), scale.Command(connect), history.Command(connect), queries.Command(connect), chaos.Command(connect))
-	cmd.AddCommand(features.Command(connect))
+	cmd.AddCommand(features.Command(connect), patterns.Command(connect), surge.Command(connect), gets.Command(connect))
 	cmd.AddCommand(headline.FloodCommand())
 	return cmd
 }

@@ -80,6 +80,7 @@ func TestFleetVariants(t *testing.T) {
 		{"--disturb export --rate 4000 --seconds 5", "disturb", "lasted_s"},
 		{"--disturb flood --rate 4000 --seconds 5", "disturb", "lasted_s"},
 		{"--disturb write-flood --rate 4000 --seconds 5", "disturb", "lasted_s"},
+		{"--disturb erase --rate 4000 --seconds 5", "disturb", "lasted_s"},
 		{"--disturb drop-ranges --rate 4000 --seconds 5", "disturb", "lasted_s"},
 		{"--disturb slow-disk --rate 4000 --seconds 5", "disturb", "lasted_s"},
 	} {

@@ -59,7 +59,10 @@ func TestScaleVariants(t *testing.T) {
 	const small = tinyScale + " --trials=false --servers 3 --stores 3 --tablets 9 --watched 12 --rate 400 --batch 10 "
 	for _, c := range []struct{ flags, keys string }{
 		{"--disturb hiccups --api bigtable --writer-clients 2", "lasted_s"},
+		{"--disturb stalls --stall 20ms", "lasted_s"},
+		{"--disturb moves", "lasted_s"},
 		{"--disturb kill-server --writer-clients 2", "tablets_back_s"},
+		{"--disturb kill-relay --silent", "tablets_back_s"},
 		{"--disturb zone-down --domains 3 --writer-clients 17", "tablets_back_s"},
 	} {
 		t.Run(c.flags, func(t *testing.T) {
@@ -67,6 +70,7 @@ func TestScaleVariants(t *testing.T) {
 			result := lastLine(t, output(t, tern(t, small+c.flags, "--dir", t.TempDir())))
 			disturb, _ := result["disturb"].(map[string]any)
 			wantPositive(t, disturb, c.keys)
+			wantPositive(t, disturb["calm"].(map[string]any), "reading_p99_ms")
 			if result["ok"] != true || result["phase"] != "disturbed" || disturb["calm"] == nil || disturb["disturbed"] == nil || result["cold_start_s"] != nil {
 				t.Errorf("got %v", result)
 			}
@@ -91,6 +95,7 @@ func TestScaleRefusesFlagsThatCannotWork(t *testing.T) {
 	for _, flags := range []string{
 		"--api thrift", "--disturb flood", "--domains 2", "--writer-clients -1", "--writer-clients 3 --parts 2",
 		"--in-flight 0", "--parts 17", "--writer-clients 20 --parts 32", "--faults --disturb hiccups", "--disturb zone-down --api bigtable",
+		"--silent", "--silent --disturb stalls", "--stall 1s", "--stall 1h --disturb stalls", "--disturb moves --servers 1",
 	} {
 		out, err := tern(t, tinyScale+" "+flags).Output()
 		if message, _ := lastLine(t, string(out))["error"].(string); err == nil || !strings.Contains(message, strings.Fields(flags)[0]) {

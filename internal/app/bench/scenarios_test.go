@@ -34,6 +34,26 @@ func TestOverloadOnRandomKeys(t *testing.T) {
 	wantPositive(t, result, "max_files_per_read scan_p99_ms calm_scan_p99_ms worst_write_ms files_per_point_read compaction_needed_bytes_per_s")
 }
 
+func TestSurgeReadsEveryRowBack(t *testing.T) {
+	inParallel(t)
+	file := startCluster(t).ManifestPath()
+	const line = "bench surge --json --devices 50 --watched 2 --tablets 3 --clients 2 --trial 0.5 --calm 0.3 --seconds 1 --after 0.1 "
+	for _, flags := range []string{"--load small --capacity 500", "--load scans --api bigtable --bystanders same-table --times 0.5"} {
+		result := lastLine(t, output(t, tern(t, line+flags, "--cluster", file)))
+		wantPositive(t, result, "capacity_per_s rows_read_back calm_p99_ms")
+		wantPositive(t, result["bystander_scans"].(map[string]any), "p99_ratio")
+	}
+}
+
+func TestGetsChecksBothAPIs(t *testing.T) {
+	inParallel(t)
+	file := startCluster(t).ManifestPath()
+	const line = "bench gets --json --devices 5 --tablets 3 --callers 16 --seconds 0.2 --idle 0.01 "
+	for _, flags := range []string{"--keys 5", "--api bigtable --messy --flush"} {
+		wantPositive(t, lastLine(t, output(t, tern(t, line+flags, "--cluster", file))), "gets_per_s get_p99_ms lone_get_p50_ms")
+	}
+}
+
 func TestHistoryReadsEveryDeviceBack(t *testing.T) {
 	inParallel(t)
 	const line = "bench history --json --days 8 --keep-days 3000 --day-seconds 0.2 --flushes-per-day 4 --tablets 2 --devices-per-tablet 3 --readings-per-day 80"

@@ -39,3 +39,12 @@ func TestEveryFeatureIsReadThroughBothAPIs(t *testing.T) {
 		t.Errorf("%d reads were made, not %d", len(got.Reads), want)
 	}
 }
+
+func TestEveryPatternIsAnsweredRightly(t *testing.T) {
+	inParallel(t)
+	var got struct{ Steps []struct{ Name string } }
+	decodeLastLine(t, output(t, tern(t, "bench patterns --scale 0.001 --json", "--dir", t.TempDir())), &got)
+	if want := 5 + 2 + 8 + 3*6 + 3*5 + 7; len(got.Steps) != want {
+		t.Errorf("%d steps were taken, not %d", len(got.Steps), want)
+	}
+}

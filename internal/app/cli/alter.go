@@ -35,8 +35,10 @@ if the table is or becomes protected, or if it would delete most of a family's h
 	set := flags.StringArray("set", nil, "give a family a new rule, as `FAMILY:RULE`")
 	drop := flags.StringArray("drop", nil, "drop a `FAMILY` and all its cells")
 	protected := flags.Bool("protected", false, protectedUsage)
+	readOnly := flags.Bool("read-only", false, "refuse all writes and drops of rows")
 	filters := flags.Bool("bloom-filters", true, bloomFiltersUsage)
 	tierText := flags.String("tier-after", "", tierAfterUsage+"; or off")
+	futureText := flags.String("max-future", "", maxFutureUsage+"; or off")
 	var maxBytes int64
 	flags.Var(limitFlag{sizeFlag{&maxBytes}}, "max-bytes", maxBytesUsage)
 	dryRun := flags.Bool("dry-run", false, "only say what the rules of --set would expire")
@@ -47,6 +49,9 @@ if the table is or becomes protected, or if it would delete most of a family's h
 		if flags.Changed("protected") {
 			change.changes, change.protected = append(change.changes, tern.SetProtected(*protected)), protected
 		}
+		if flags.Changed("read-only") {
+			change.changes = append(change.changes, tern.SetReadOnly(*readOnly))
+		}
 		if flags.Changed("bloom-filters") {
 			change.changes = append(change.changes, tern.SetBloomFilters(*filters))
 		}
@@ -55,13 +60,18 @@ if the table is or becomes protected, or if it would delete most of a family's h
 		}
 		if err == nil && flags.Changed("tier-after") {
 			var tierAfter time.Duration
-			tierAfter, err = parseTierAfter(*tierText)
+			tierAfter, err = parseAgeOrOff("tier-after", *tierText)
 			change.changes = append(change.changes, tern.SetTierAfter(tierAfter))
+		}
+		if err == nil && flags.Changed("max-future") {
+			var maxFuture time.Duration
+			maxFuture, err = parseAgeOrOff("max-future", *futureText)
+			change.changes = append(change.changes, tern.SetMaxFuture(maxFuture))
 		}
 		switch {
 		case err != nil:
 		case len(change.changes) == 0:
-			err = errors.New("nothing to change: give --add, --set, --drop, --protected, --bloom-filters, --max-bytes or --tier-after")
+			err = errors.New("nothing to change: give --add, --set, --drop, --protected, --read-only, --bloom-filters, --max-bytes, --max-future or --tier-after")
 		case *dryRun && len(change.changes) > len(change.rules):
 			err = errors.New("--dry-run judges only new rules: give it with --set alone")
 		}

@@ -122,7 +122,24 @@ that the backup holds: give them some with 'tern table alter', or restore with -
 	options := addRestoreOptions(cmd)
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
 		rules := map[bool]string{true: "its", false: "no"}[options.KeepRules]
-		return out.done(c.RestoreTable(ctx, args[1], args[0], *options), "Restored table %s, with %s expiry rules.", args[1], rules)
+		backup, err := c.DescribeBackup(ctx, args[0])
+		if err == nil {
+			err = c.RestoreTable(ctx, args[1], args[0], *options)
+		}
+		if err != nil {
+			return err
+		}
+		later, err := dropsToUndo(ctx, c, backup.Table, backup.Started)
+		if err == nil {
+			out.either(struct {
+				OK bool `json:"ok"`
+				undone
+			}{true, later}, func() {
+				out.printf("Restored table %s, with %s expiry rules.\n", args[1], rules)
+				later.print(out, args[1])
+			})
+		}
+		return err
 	})
 }
 

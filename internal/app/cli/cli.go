@@ -16,6 +16,7 @@ import (
 
 	"github.com/terntables/tern/internal/app/bench"
 	"github.com/terntables/tern/internal/app/bench/demo"
+	"github.com/terntables/tern/internal/app/bench/scale"
 	"github.com/terntables/tern/internal/app/node"
 )
 
@@ -87,16 +88,19 @@ environment, as $TERN_MASTERS and so on.`,
 		return fmt.Errorf("%w: see '%s --help'", err, cmd.CommandPath())
 	})
 	addGroup(root, "Run a cluster:", configurable(upCommand(), "dir"),
-		configurable(masterCommand(), "peers"), configurable(serverCommand(), "cache-bytes"), configurable(storeCommand(), "dir"), a.initCommand())
+		configurable(masterCommand(), "peers"), configurable(serverCommand(), "cache-bytes"), configurable(storeCommand(nil), "dir"), a.initCommand())
 	addGroup(root, "Work with data:", a.tableCommand(), a.putCommand(), a.addCommand(), a.getCommand(), a.scanCommand(), a.deleteCommand(),
-		a.countCommand(), a.latestCommand(), a.seriesCommand(),
-		a.importCommand(), a.ingestCommand(), a.exportCommand(), a.backupCommand(), a.offsiteCommand())
-	addGroup(root, "Look after it:", a.statusCommand(), a.checkCommand(), a.safeToStopCommand(), a.safeToKeepOnlyCommand(), a.inspectCommand(),
+		a.countCommand(), a.latestCommand(), a.seriesCommand(), a.streamCommand(), a.tailCommand(),
+		a.importCommand(), a.ingestCommand(), a.exportCommand(), a.backupCommand(), a.offsiteCommand(), a.followCommand(), a.promoteCommand())
+	addGroup(root, "Look after it:", a.statusCommand(), a.topCommand(), a.checkCommand(), a.safeToStopCommand(), a.safeToKeepOnlyCommand(), a.inspectCommand(),
 		a.drainCommand(), a.forgetStoreCommand(), a.forgetDiskCommand(), a.removeMasterCommand(), a.acceptLossCommand(), a.confirmTimeCommand(),
 		a.recoverMasterCommand(), a.confirmRecoveryCommand(),
 		a.tabletsCommand(), a.splitCommand(), a.moveCommand(), a.mergeCommand(), a.flushCommand(), a.compactCommand(), a.settingsCommand())
 	addGroup(root, "Keep strangers out:", certsCommand(), a.tokenCommand(), a.instanceCommand())
-	addGroup(root, "Try it:", demo.Command(a.connect), bench.Command(a.connectIfNamed))
+	benchmarks, storeWithPast := bench.Command(a.connectIfNamed), storeCommand(scale.WithPast)
+	storeWithPast.Hidden, storeWithPast.Example = true, "  tern bench store --dir store-1 --etcd 127.0.0.1:7021" // It is for tern bench scale --history.
+	benchmarks.AddCommand(storeWithPast)
+	addGroup(root, "Try it:", demo.Command(a.connect), benchmarks)
 	root.AddCommand(a.versionCommand())
 	return root
 }

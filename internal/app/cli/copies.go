@@ -54,7 +54,20 @@ is whole, and as with restore it has no expiry rules. Run again, it goes on wher
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		job, err := newJob(args[0])
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			return runCopy(out, job, "in", "Restored table "+args[1], func() error { return c.CopyIn(ctx, args[1], job, *options) })
+			if err := withBar(job, "in", func() error { return c.CopyIn(ctx, args[1], job, *options) }); err != nil {
+				return err
+			}
+			later, err := dropsToUndo(ctx, c, job.Source, job.Started)
+			if err == nil {
+				out.either(struct {
+					copied
+					undone
+				}{tallyOf(job), later}, func() {
+					out.printf("Restored table %s: %s.\n", args[1], tallyOf(job))
+					later.print(out, args[1])
+				})
+			}
+			return err
 		}, err
 	})
 }
@@ -76,15 +89,30 @@ func (a *app) verifyCommand() *cobra.Command {
 	})
 }
 
-func runCopy(out *output, job *tern.Copy, name, success string, run func() error) error {
-	tally := func() string { return count(int(job.Cells.Load()), "cell") + " in " + size(job.Bytes.Load()) }
-	err := progress.Show(os.Stderr, name, func() (float64, string) {
+// copied is how far a job on a copy has come.
+type copied struct {
+	Bytes   int64 `json:"bytes"`
+	Cells   int64 `json:"cells"`
+	Tablets int64 `json:"tablets"`
+}
+
+func tallyOf(job *tern.Copy) copied {
+	return copied{job.Bytes.Load(), job.Cells.Load(), job.Tablets.Load()}
+}
+
+func (c copied) String() string { return count(int(c.Cells), "cell") + " in " + size(c.Bytes) }
+
+func withBar(job *tern.Copy, name string, run func() error) error {
+	return progress.Show(os.Stderr, name, func() (float64, string) {
 		done, all := job.TabletsDone.Load(), job.Tablets.Load()
-		return float64(done) / float64(max(all, 1)), fmt.Sprintf("%d of %s, %s", done, count(int(all), "tablet"), tally())
+		return float64(done) / float64(max(all, 1)), fmt.Sprintf("%d of %s, %s", done, count(int(all), "tablet"), tallyOf(job))
 	}, run)
+}
+
+func runCopy(out *output, job *tern.Copy, name, success string, run func() error) error {
+	err := withBar(job, name, run)
 	if err == nil {
-		out.either(map[string]int64{"tablets": job.Tablets.Load(), "cells": job.Cells.Load(), "bytes": job.Bytes.Load()},
-			func() { out.printf("%s: %s.\n", success, tally()) })
+		out.either(tallyOf(job), func() { out.printf("%s: %s.\n", success, tallyOf(job)) })
 	}
 	return err
 }

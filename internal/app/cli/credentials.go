@@ -22,6 +22,7 @@ const tokenVariable = "TERN_TOKEN"
 type credentialFlags struct {
 	ca, certs, tokenFile string
 	flags                *pflag.FlagSet
+	prefix               string // Of the names of the flags, if they are for a second cluster.
 }
 
 func (f *credentialFlags) add(flags *pflag.FlagSet) {
@@ -44,9 +45,9 @@ func (f *credentialFlags) load(c tern.Credentials) (_ tern.Credentials, err erro
 			return c, err
 		}
 	}
-	token, given := os.LookupEnv(tokenVariable)
-	source := "$" + tokenVariable
-	if f.flags.Changed("token-file") || f.tokenFile != "" {
+	token, given := os.LookupEnv(variable(f.prefix + "token"))
+	source := "$" + variable(f.prefix+"token")
+	if f.flags.Changed(f.prefix+"token-file") || f.tokenFile != "" {
 		text, err := readText(f.tokenFile)
 		if err != nil {
 			return c, fmt.Errorf("--token-file: %w", err)

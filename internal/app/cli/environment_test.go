@@ -12,7 +12,7 @@ import (
 func TestARemovedFlagNamesTheStepThatReplacesIt(t *testing.T) {
 	for _, way := range []string{"--replaceable-disks", "--replaceable-disks=true", "TERN_REPLACEABLE_DISKS", "TERN_STORE_REPLACEABLE_DISKS"} {
 		t.Run(way, func(t *testing.T) {
-			cmd := configurable(storeCommand(), "dir")
+			cmd := configurable(storeCommand(nil), "dir")
 			cmd.RunE = func(*cobra.Command, []string) error { return nil }
 			cmd.SilenceErrors, cmd.SilenceUsage = true, true
 			if strings.HasPrefix(way, "--") {

@@ -66,7 +66,7 @@ func (in *inspector) segment(ctx context.Context) error {
 	merge := storefmt.NewMerge(log, storefmt.FirstPosition(in.file, log), in.size, in.file)
 	end, err := merge.Run(func(r storefmt.Record, end storefmt.End, _ int) error {
 		record, err := replay.Parse(r.Payload())
-		if record.Table == 0 { // It is padding, or only there for its header.
+		if record.Table == 0 || record.Dropped != nil { // The first is padding, or only there for its header.
 			cells = block.Block{}
 		} else if err == nil {
 			err = cells.Decode(record.Cells)

@@ -206,10 +206,18 @@ some with 'tern table alter', or restore with --keep-rules.`,
 		when, err := parseBefore(*before)
 		return func(ctx context.Context, c *tern.Client, out *output) error {
 			point, err := c.RestoreOffsite(ctx, args[1], args[0], when, *options)
+			if err != nil {
+				return err
+			}
+			later, err := dropsToUndo(ctx, c, args[0], time.UnixMicro(point.Began))
 			if err == nil {
 				rules := map[bool]string{true: "its", false: "no"}[options.KeepRules]
-				out.either(point, func() {
+				out.either(struct {
+					*tern.OffsitePoint
+					undone
+				}{point, later}, func() {
 					out.printf("Restored table %s as of %s, with %s expiry rules.\n", args[1], pointTime(point.Began), rules)
+					later.print(out, args[1])
 				})
 			}
 			return err

@@ -84,11 +84,13 @@ The tables need not exist yet. '*' is every table; admin rights on it also run t
 	var g tern.Grants
 	cmd.Flags().StringSliceVar(&g.Read, "read", nil, "`TABLES` that it may read")
 	cmd.Flags().StringSliceVar(&g.Write, "write", nil, "`TABLES` that it may write")
+	cmd.Flags().StringSliceVar(&g.Follow, "follow", nil, "`TABLES` that it may read, and follow from a second site")
 	cmd.Flags().StringSliceVar(&g.Admin, "admin", nil, "`TABLES` that it may read, write, create, alter and drop")
 	cmd.Flags().BoolVar(&g.Monitor, "monitor", false, "let it see metrics and the cluster's status")
+	cmd.Flags().BoolVar(&g.Background, "background", false, "make its bearers' reads and writes yield to all others")
 	cmd.Flags().Int64Var(&g.RowsPerSecond, "rows-per-second", 0, "slow its bearers to `N` rows read or written a second, in all; 0 is no limit")
 	cmd.Flags().Var(limitFlag{sizeFlag{&g.BytesPerSecond}}, "bytes-per-second", "slow them to this `SIZE` a second, such as 10MiB; 0 is no limit")
-	cmd.MarkFlagsOneRequired("read", "write", "admin", "monitor")
+	cmd.MarkFlagsOneRequired("read", "write", "follow", "admin", "monitor")
 	file := cmd.Flags().String("out", "", "put it in this `FILE`, which only you can read, and which stays as it is if no token is made")
 	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
 		if *file != "" {
@@ -144,10 +146,11 @@ func (a *app) listTokensCommand() *cobra.Command {
 			return fmt.Sprint(n)
 		}
 		out.either(tokens, func() {
-			out.table("NAME\tREAD\tWRITE\tADMIN\tMONITOR\tCREATED\tROWS/S\tBYTES/S", len(tokens), func(i int) string {
+			out.table("NAME\tREAD\tWRITE\tADMIN\tMONITOR\tCREATED\tROWS/S\tBYTES/S\tBACKGROUND\tFOLLOW", len(tokens), func(i int) string {
 				t := tokens[i]
-				return fmt.Sprintf("%s\t%s\t%s\t%s\t%t\t%s\t%s\t%s",
-					t.Name, list(t.Read), list(t.Write), list(t.Admin), t.Monitor, t.Created.UTC().Format(time.RFC3339), limit(t.RowsPerSecond), limit(t.BytesPerSecond))
+				return fmt.Sprintf("%s\t%s\t%s\t%s\t%t\t%s\t%s\t%s\t%t\t%s",
+					t.Name, list(t.Read), list(t.Write), list(t.Admin), t.Monitor, t.Created.UTC().Format(time.RFC3339),
+					limit(t.RowsPerSecond), limit(t.BytesPerSecond), t.Background, list(t.Follow))
 			})
 		})
 		return nil

@@ -35,11 +35,14 @@ func (a *app) statusCommand() *cobra.Command {
 }
 
 func (o *output) status(s *tern.Status, all bool) {
-	if len(s.Needs) == 0 {
-		o.printf("Nothing needs a person.\n")
-	} else {
+	switch {
+	case len(s.Needs) > 0:
 		o.printf("NEEDS A PERSON:\n")
 		o.notes(s.Needs, all)
+	case s.Unserved > 0:
+		o.printf("NOT ALL IS SERVED. Requests for some keys wait: if that lasts, tern check says why.\n")
+	default:
+		o.printf("Nothing needs a person.\n")
 	}
 	if rest := slices.DeleteFunc(slices.Clone(s.Notes), func(note string) bool { return slices.Contains(s.Needs, note) }); len(rest) > 0 {
 		o.printf("Under way:\n")
@@ -85,6 +88,14 @@ func (o *output) totals(s *tern.Status) {
 	o.printf("%d of %s running: %s used, %s free.\n", up, count(len(s.Stores), "storage node"), size(used), size(free))
 	if s.Bucket != "" {
 		o.bucket(s)
+	}
+	for _, stream := range s.Streams {
+		if stream.Broken == "" { // Otherwise it has a note.
+			o.printf("The change stream of %s is %.1f s behind, and keeps %s.\n", stream.Table, stream.AgeS, formatAge(time.Duration(stream.KeepS)*time.Second))
+		}
+	}
+	for i := range s.Replicas {
+		o.replica(&s.Replicas[i])
 	}
 }
 

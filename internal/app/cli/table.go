@@ -21,7 +21,7 @@ func (a *app) tableCommand() *cobra.Command {
 		Example: "  tern table create readings r:age=30d\n  tern table describe readings",
 	}
 	cmd.SuggestFor = []string{"create", "list", "describe", "alter", "drop"}
-	return parentCommand(cmd, a.createCommand(), a.listCommand(), a.describeCommand(), a.alterCommand(), a.dropRowsCommand(), a.dropCommand())
+	return parentCommand(cmd, a.createCommand(), a.listCommand(), a.describeCommand(), a.alterCommand(), a.dropRowsCommand(), a.dropsCommand(), a.dropCommand())
 }
 
 const bloomFiltersUsage = "write Bloom filters, which speed up reads of single rows; a table that is only scanned needs none"
@@ -30,11 +30,13 @@ const tierAfterUsage = "keep files on the storage nodes until they are of this `
 
 const maxBytesUsage = "refuse all writes but deletes once the table has this `SIZE`, such as 500GiB; 0 is no limit"
 
-// parseTierAfter reads an age, or "off" for zero.
-func parseTierAfter(text string) (time.Duration, error) {
+const maxFutureUsage = "refuse cells that are stamped further ahead than this `TIME`, such as 1h"
+
+// parseAgeOrOff reads a flag's age, or "off" for zero.
+func parseAgeOrOff(flag, text string) (time.Duration, error) {
 	age := parseAge(text)
 	if age <= 0 && text != "off" {
-		return 0, fmt.Errorf("bad --tier-after '%s': give a positive age with its unit, as in 7d or 36h, or off", text)
+		return 0, fmt.Errorf("bad --%s '%s': give a positive age with its unit, as in 7d or 36h, or off", flag, text)
 	}
 	return age, nil
 }
@@ -52,6 +54,7 @@ func (a *app) createCommand() *cobra.Command {
 	protected := cmd.Flags().Bool("protected", false, protectedUsage)
 	filters := cmd.Flags().Bool("bloom-filters", true, bloomFiltersUsage)
 	tierText := cmd.Flags().String("tier-after", "off", tierAfterUsage)
+	futureText := cmd.Flags().String("max-future", "off", maxFutureUsage)
 	var maxBytes int64
 	cmd.Flags().Var(limitFlag{sizeFlag{&maxBytes}}, "max-bytes", maxBytesUsage)
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
@@ -62,15 +65,17 @@ func (a *app) createCommand() *cobra.Command {
 			}
 		}
 		cuts, err2 := parseEach(*cutTexts, keys.Unescape)
-		tierAfter, err3 := parseTierAfter(*tierText)
+		tierAfter, err3 := parseAgeOrOff("tier-after", *tierText)
+		maxFuture, err4 := parseAgeOrOff("max-future", *futureText)
 		return func(ctx context.Context, c *tern.Client, out *output) error {
 			schema := tern.Schema{Name: args[0], Families: families, Protected: *protected, NoBloomFilters: !*filters, TierAfter: tierAfter, MaxBytes: maxBytes}
+			schema.MaxFuture = maxFuture
 			message := "Created table %s."
 			if len(families) == 0 {
 				message += " It can hold nothing until it has a family: tern table alter %[1]s --add FAMILY"
 			}
 			return out.done(c.CreateTable(ctx, schema, cuts...), message, args[0])
-		}, errors.Join(err1, err2, err3)
+		}, errors.Join(err1, err2, err3, err4)
 	})
 }
 
@@ -83,6 +88,9 @@ type description struct {
 	NoBloomFilters bool   `json:"no_bloom_filters,omitempty"`
 	TierAfter      string `json:"tier_after,omitempty"`
 	MaxBytes       int64  `json:"max_bytes,omitempty"`
+	MaxFuture      string `json:"max_future,omitempty"`
+	ReadOnly       bool   `json:"read_only,omitempty"`
+	Follows        string `json:"follows,omitempty"`
 	Instance       string `json:"instance,omitempty"`
 }
 
@@ -97,6 +105,10 @@ func describe(s tern.Schema) description {
 	d.Instance, d.MaxBytes = s.Instance, s.MaxBytes
 	for i, f := range s.Families {
 		d.Families[i] = familyDescription{f.Name, formatRule(f.Rule), f.Aggregate.String()}
+	}
+	d.ReadOnly, d.Follows = s.ReadOnly, s.Follows
+	if s.MaxFuture > 0 {
+		d.MaxFuture = formatAge(s.MaxFuture)
 	}
 	if s.TierAfter > 0 {
 		d.TierAfter = formatAge(s.TierAfter)
@@ -156,8 +168,16 @@ func (a *app) describeCommand() *cobra.Command {
 			if d.MaxBytes > 0 {
 				out.printf("\nIts size limit is %s.\n", size(d.MaxBytes))
 			}
+			if d.MaxFuture != "" {
+				out.printf("\nIt refuses cells that are stamped more than %s ahead.\n", d.MaxFuture)
+			}
 			if d.Instance != "" {
 				out.printf("\nBigtable clients reach it only through %s.\n", d.Instance)
+			}
+			if d.Follows != "" {
+				out.printf("\nIt follows the table in cluster %s, and refuses writes until 'tern promote'.\n", d.Follows)
+			} else if d.ReadOnly {
+				out.printf("\nIt is read-only.\n")
 			}
 			if d.Protected {
 				out.printf("\nThe table is protected from being dropped, and commands that would delete its data need --force.\n")
@@ -165,45 +185,6 @@ func (a *app) describeCommand() *cobra.Command {
 		})
 		return nil
 	})
-}
-
-func (a *app) dropRowsCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "drop-rows TABLE",
-		Short:   "Delete a range of rows, however many, at once",
-		Example: "  tern table drop-rows readings --prefix truck-7#\n  tern table drop-rows readings --all",
-	}
-	parseRows, all := addRange(cmd), cmd.Flags().Bool("all", false, "drop every row")
-	force := addForce(cmd)
-	return a.parsingCommand(cmd, func(args []string) (action, error) {
-		rows, err := parseRows()
-		if err == nil {
-			err = checkDropBounds(cmd)
-		}
-		if bounded := len(rows.Start)+len(rows.End) > 0; err == nil && bounded == *all {
-			err = errors.New("say which rows to drop: give --prefix, or --start and --end, or else --all")
-		}
-		if err == nil && rows.Empty() {
-			err = errors.New("the range has no rows, since it stops before --end: to delete one row, use 'tern delete'")
-		}
-		return func(ctx context.Context, c *tern.Client, out *output) error {
-			return out.done(unlessProtected(c, *force).DropRows(ctx, args[0], tern.Range(rows.Start, rows.End)), "Dropped the rows.")
-		}, err
-	})
-}
-
-// checkDropBounds refuses bounds that may not mean what their writer thinks.
-func checkDropBounds(cmd *cobra.Command) error {
-	for _, name := range []string{"start", "end", "prefix"} {
-		text := cmd.Flag(name).Value.String()
-		if text == "" && cmd.Flags().Changed(name) {
-			return fmt.Errorf("--%s is empty: give a key, or leave the flag out for a range that is open at that end", name)
-		}
-		if strings.Count(text, `\`) != strings.Count(text, `\x`) { // Earlier versions' messages have escapes such as \n.
-			return fmt.Errorf(`--%s has a backslash that does not begin \xNN: write each such byte as \xNN, and a backslash itself as \x5c`, name)
-		}
-	}
-	return nil
 }
 
 func (a *app) dropCommand() *cobra.Command {

@@ -133,8 +133,18 @@ func (a *app) flushCommand() *cobra.Command {
 }
 
 func (a *app) compactCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "compact TABLE", Short: "Merge the files of each of a table's tablets", Example: "  tern compact readings"}
-	return a.clientCommand(cmd, func(ctx context.Context, c *tern.Client, out *output, args []string) error {
-		return out.done(c.Compact(ctx, args[0]), "Compacted %s.", args[0])
+	cmd := &cobra.Command{
+		Use:   "compact TABLE",
+		Short: "Merge the files of each of a table's tablets",
+		Long: `Merge the files of each of a table's tablets, or only those that have some rows. What was dropped or
+deleted there then leaves the disks soon: 'tern table drops' says when it has.`,
+		Example: "  tern compact readings\n  tern compact readings --prefix truck-7#",
+	}
+	parseRows := addRowsToErase(cmd)
+	return a.parsingCommand(cmd, func(args []string) (action, error) {
+		rows, _, err := parseRows()
+		return func(ctx context.Context, c *tern.Client, out *output) error {
+			return out.done(c.CompactRows(ctx, args[0], rows), "Compacted %s.", args[0])
+		}, err
 	})
 }

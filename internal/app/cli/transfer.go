@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -53,8 +54,8 @@ func addJob(cmd *cobra.Command) func(args []string) (transfer.Job, error) {
 
 func (a *app) importCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "import TABLE FILE",
-		Short: "Write the rows of a CSV, JSON Lines or Parquet file to a table",
+		Use:   "import TABLE FILE...",
+		Short: "Write the rows of CSV, JSON Lines or Parquet files to a table",
 		Long: `Write the rows of a file, or of the standard input if FILE is -, to a table that has their families.
 
 With --key it takes ordinary records, such as device,time,lat,lon. The template makes each
@@ -62,6 +63,9 @@ row's key, one field is the timestamp, and the others become columns. Without --
 what 'tern export' writes, and CSV with a header such as key,timestamp,r:speed,r:fuel.
 A field with \x in it then needs --escaped, as an export does, or --literal.
 A file whose name ends in .gz, .zst, .bz2 or .xz is decompressed.
+
+Several files are imported in their order. One that fails is named, and the others go on.
+With --resume, a file that was finished is passed over unless it has changed.
 
 A line that is malformed, or could mean two things, is reported by its number and left out.
 The other lines are written, and the exit code is then 1.
@@ -72,6 +76,7 @@ or an export ends in the middle of a line, which is not written.`,
 		Example: `  tern import readings fleet.csv --key '{device}#{time}' --dry-run
   tern import readings fleet.jsonl.gz --key '{device}#{ts}' --time ts --time-unit ms
   tern import readings export.csv --escaped --resume
+  tern import readings history/*.parquet --key '{device}#{time}' --resume
   zcat readings.jsonl.gz | tern import readings - --format jsonl --progress-file readings.progress`,
 	}
 	parseJob := addJob(cmd)
@@ -85,8 +90,8 @@ or an export ends in the middle of a line, which is not written.`,
 	decimal := cmd.Flags().String("decimal", "", "the `MARK` in a CSV file's numbers: comma stores 1.234,5 as 1234.5, and point stores it as it is")
 	when := cmd.Flags().String("timestamp", "", "the `TIME` of cells that have none, such as 2027-01-15T08:00:00Z or 1800000000s "+
 		"(default: when the import began, or for - when each line is read)")
-	return a.parsingCommand(cmd, func(args []string) (action, error) {
-		job, jobErr := parseJob(args)
+	parseImport := func(table, path string) (*transfer.Import, error) {
+		job, jobErr := parseJob([]string{table, path})
 		timestamp, err := parseTimestamp(*when)
 		m, times, mappingErr := flags.parse()
 		if m != nil && *when != "" {
@@ -111,12 +116,20 @@ or an export ends in the middle of a line, which is not written.`,
 		} else if *escaped {
 			im.Escapes = transfer.Escaped
 		}
+		return im, errors.Join(jobErr, err, mappingErr)
+	}
+	return a.parsingCommand(cmd, func(args []string) (action, error) {
+		if len(args) > 2 {
+			newImport := func(path string) (*transfer.Import, error) { return parseImport(args[0], path) }
+			return importFiles(args[1:], cmd.Flag("progress-file").Value.String(), flags.dryRun, newImport)
+		}
+		im, err := parseImport(args[0], args[1])
 		return func(ctx context.Context, c *tern.Client, out *output) error {
 			if err := im.Use(ctx, c); err != nil {
 				return err
 			}
 			return runImport(ctx, im, args[1], flags.dryRun, out)
-		}, errors.Join(jobErr, err, mappingErr)
+		}, err
 	})
 }
 
@@ -155,6 +168,12 @@ func runImport(ctx context.Context, im *transfer.Import, path string, dryRun boo
 	return reportImport(im, file.Name(), out)
 }
 
+func reportImport(im *transfer.Import, name string, out *output) error {
+	counts, notes, err := judgeImport(os.Stderr, im, name)
+	out.either(counts, func() { out.printf("Imported %s.%s\n", count(counts["cells"], "cell"), notes) })
+	return err
+}
+
 func complainTo(w io.Writer, im *transfer.Import, name string) {
 	im.OnBad = func(first, last int64, why error) {
 		if last > first {
@@ -166,11 +185,11 @@ func complainTo(w io.Writer, im *transfer.Import, name string) {
 	im.OnNote = func(note string) { _, _ = fmt.Fprintf(w, "%s: %s\n", name, note) }
 }
 
-// reportImport counts as imported only the cells that the table can be expected to have.
-func reportImport(im *transfer.Import, name string, out *output) (err error) {
+// judgeImport counts as imported only the cells that the table can be expected to have.
+func judgeImport(w io.Writer, im *transfer.Import, name string) (counts map[string]int, notes string, err error) {
 	expired, repeated, replaced := int(im.Expired.Load()), int(im.Repeats.Same), int(im.Repeats.Replaced)
 	cells, bad := int(im.Cells.Load())-expired-repeated-replaced-int(im.Repeats.Unchecked), int(im.BadLines.Load())
-	counts := map[string]int{"cells": cells, "bad_lines": bad}
+	counts = map[string]int{"cells": cells, "bad_lines": bad}
 	if bad > 0 {
 		err = fmt.Errorf("left out %s, listed above; the others were imported", count(bad, "bad line"))
 	}
@@ -179,14 +198,13 @@ func reportImport(im *transfer.Import, name string, out *output) (err error) {
 		err = errors.Join(err, fmt.Errorf("%s cannot be read, being older than the family's age limit; the others were imported", count(expired, "cell")))
 	}
 	for _, lines := range im.Repeats.Examples {
-		_, _ = fmt.Fprintf(os.Stderr, "%s:%d: it replaces a value of line %d, which has the same key, column and timestamp\n", name, lines[1], lines[0])
+		_, _ = fmt.Fprintf(w, "%s:%d: it replaces a value of line %d, which has the same key, column and timestamp\n", name, lines[1], lines[0])
 	}
 	if replaced > 0 {
 		counts["replaced"] = replaced
 		err = errors.Join(err, fmt.Errorf("later lines replaced %s, having the same key, column and timestamp: "+
 			"to keep them all, give each reading a key or a time of its own", count(replaced, "cell")))
 	}
-	var notes string
 	if repeated > 0 {
 		counts["repeated"] = repeated
 		notes += " Not counted: " + count(repeated, "exact repeat") + "."
@@ -196,8 +214,7 @@ func reportImport(im *transfer.Import, name string, out *output) (err error) {
 		err = errors.Join(err, fmt.Errorf("all was written, but the last %s may have replaced others, and are not counted: %w",
 			count(n, "cell"), im.Repeats.WhyUnchecked))
 	}
-	out.either(counts, func() { out.printf("Imported %s.%s\n", count(cells, "cell"), notes) })
-	return err
+	return counts, notes, err
 }
 
 func (a *app) exportCommand() *cobra.Command {
@@ -208,30 +225,62 @@ func (a *app) exportCommand() *cobra.Command {
 
 Tablets are read side by side, so the rows are in key order only with --workers 1.
 Until it is whole, the file is called FILE.partial.
-Bytes that are not text are written as \xNN, so import CSV or JSON Lines with --escaped.`,
+Bytes that are not text are written as \xNN, so import CSV or JSON Lines with --escaped.
+
+With --wide a line has the cells of one row and one timestamp, with a field for each column.
+The N runs of --shard 1/N to N/N have each row once between them, whenever and wherever they run.`,
 		Example: `  tern export readings readings.jsonl
   tern export readings readings.jsonl --resume
+  tern export readings day.parquet --wide --from 2027-01-08T00:00:00Z --to 2027-01-09T00:00:00Z --shard 1/4
   tern export readings - --format csv --prefix truck-7# --workers 1`,
 	}
-	parseJob, parseRows := addJob(cmd), addRange(cmd)
+	parseJob, parseRows, parseTimes := addJob(cmd), addRange(cmd), addTimes(cmd)
 	workers := cmd.Flags().Uint8("workers", 4, "read `N` tablets at once")
+	wide := cmd.Flags().Bool("wide", false, "write a line for each reading, with a field for each column")
+	shard := cmd.Flags().String("shard", "", "take only part `I/N` of the rows, where I is 1 to N, and 0 stands for N")
 	return a.parsingCommand(cmd, func(args []string) (action, error) {
 		job, jobErr := parseJob(args)
 		rows, err := parseRows()
 		if args[1] == standardStream && job.ProgressFile != "" {
 			jobErr = errors.New("an export to the standard output cannot be resumed: name a file")
 		}
+		ex := &transfer.Export{Job: job, Rows: rows, Workers: max(1, int(*workers)), Wide: *wide}
+		from, until, timesErr := parseTimes()
+		if fromText, untilText := cmd.Flag("from").Value.String(), cmd.Flag("to").Value.String(); fromText+untilText != "" {
+			ex.Period, ex.PeriodText = &transfer.Period{From: from, Until: until}, fmt.Sprintf("from '%s' to '%s'", fromText, untilText)
+		}
+		var shardErr error
+		if cmd.Flags().Changed("shard") {
+			ex.Shard, ex.Shards, shardErr = parseShard(*shard, ex.PeriodText)
+		}
 		return func(ctx context.Context, c *tern.Client, out *output) error {
-			if err := job.Use(ctx, c); err != nil {
+			if err := ex.Use(ctx, c); err != nil {
 				return err
 			}
-			return runExport(ctx, &transfer.Export{Job: job, Rows: rows, Workers: max(1, int(*workers))}, args[1], out)
-		}, errors.Join(jobErr, err)
+			return runExport(ctx, ex, args[1], out)
+		}, errors.Join(jobErr, err, timesErr, shardErr)
 	})
+}
+
+// parseShard returns a shard that counts from 0.
+func parseShard(text, period string) (shard, shards int, _ error) {
+	first, second, _ := strings.Cut(text, "/")
+	shard, err1 := strconv.Atoi(first)
+	shards, err2 := strconv.Atoi(second)
+	switch {
+	case err1 != nil || err2 != nil || shard < 0 || shards < max(shard, 1):
+		return 0, 0, fmt.Errorf("bad --shard '%s': write I/N, such as 1/4, where I is at most N", text)
+	case strings.Contains(period, "now"):
+		return 0, 0, errors.New("each --shard would take 'now' for another time: give --from and --to as dates")
+	}
+	return shard % shards, shards, nil
 }
 
 func runExport(ctx context.Context, ex *transfer.Export, path string, out *output) error {
 	gauge := func() (float64, string) {
+		if ex.Converting.Load() {
+			return 1, count(int(ex.Cells.Load()), "cell") + ", making the file"
+		}
 		done, all := ex.TabletsDone.Load(), ex.Tablets.Load()
 		return float64(done) / float64(max(all, 1)), fmt.Sprintf("%s, %d of %s", count(int(ex.Cells.Load()), "cell"), done, count(int(all), "tablet"))
 	}

@@ -13,6 +13,10 @@ interface Page { view: HTMLElement[]; refresh(cluster: Cluster): unknown }
 interface Answers {
   overview: Cluster;
   heat: Heat;
+  top: {
+    seconds: number; tables: Busy[] | null;
+    tablets: (Busy & {start_key: string; end_key: string; server: string})[] | null; callers: (Busy & {token: string; host: string})[] | null;
+  };
   events: {events: LoggedEvent[] | null; more: boolean; counts: Record<string, number>};
   tablets: {tablets: Tablet[]};
   tables: string[];
@@ -26,6 +30,7 @@ interface Cluster {
   masters: Master[]; servers: Server[]; stores: Store[]; past: Moment[]; latest: LoggedEvent[] | null;
   recoveries: {server: string; tablets: number; workers: number; done: number; total: number}[];
 }
+interface Busy { table: string; load: number; writes_per_s: number; reads_per_s: number; read_bytes_per_s: number }
 interface Master { name: string; up: boolean }
 interface Server {
   name: string; addr: string; tablets: number; writes_per_s: number; reads_per_s: number; most_files: number; throttled_tablets: number;

@@ -73,6 +73,7 @@ func Mount(mux Mux, c *client.Client, clientFor ClientFor) {
 		"GET /api/heat":     con.answer(fromLeader(c, monitor.GetHeat)),
 		"GET /api/events":   con.answer(fromLeader(c, monitor.GetEvents)),
 		"GET /api/tablets":  con.answer(fromLeader(c, monitor.GetTablets)),
+		"GET /api/top":      con.answer(func(ctx context.Context, visitor *client.Client, _ url.Values) (any, error) { return visitor.Top(ctx) }),
 		"GET /api/rows":     browser.answer(rows),
 		"GET /api/plot":     console{clientFor, browser.turns, plotTimeout}.answer(plot),
 		"GET /api/tables":   browser.answer(tables),

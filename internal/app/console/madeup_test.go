@@ -71,10 +71,10 @@ func (m *madeUp) stage(pieces int) {
 	}
 }
 
-func (m *madeUp) pulse(_ context.Context, call *control.For[uint64]) (*control.Pulse, error) {
+func (m *madeUp) pulse(id ids.Incarnation) *control.Pulse {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.pulses[call.Incarnation], nil
+	return m.pulses[id]
 }
 
 func (m *madeUp) status(context.Context) (*wire.Status, error) {
@@ -111,10 +111,9 @@ func makeUp(t testing.TB, tablets int) *madeUp {
 	for i := range 2 * event.KeptOfEachKind {
 		log.Info("split a tablet", "event", "split", "table", "readings", "pieces", 2, "why", fmt.Sprint("it was made up, as number ", i))
 	}
-	m.watcher = monitor.New(monitor.Config{Term: term, Pool: pool, Servers: func() []registry.Server { return m.servers }, Status: m.status, Events: events, Log: log})
+	m.watcher = monitor.New(monitor.Config{Term: term, Pool: pool, Servers: func() []registry.Server { return m.servers }, Pulse: m.pulse, Status: m.status, Events: events, Log: log})
 
 	var calls rpc.Server
-	control.TakePulse.Handle(&calls, m.pulse)
 	wire.GetDirectory.Handle(&calls, func(context.Context, *rpc.None) (*wire.Directory, error) { return &wire.Directory{Leader: addr}, nil })
 	monitor.GetOverview.Handle(&calls, m.watcher.Overview)
 	monitor.GetHeat.Handle(&calls, m.watcher.Heat)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/gateway/intake"
 )
 
 // fairWait is how long a call may wait for the cluster while others need its room.
@@ -24,6 +25,8 @@ type call struct {
 	// sender is the call as its own token sees it, if that has a limit. It stalls only in the upload, since the write may be waiting out that limit.
 	sender budget.Caller
 	atEnd  []func() // These give back its room.
+
+	ticket *intake.Ticket // Nil until it has been let in.
 
 	mu          sync.Mutex
 	setDeadline func(time.Time) error // Nil unless it waits for the connection.
@@ -48,6 +51,7 @@ func newCall(ctx context.Context) *call {
 
 // end gives back the call's room, and all that it holds of some budgets.
 func (c *call) end(held ...*budget.Budget) {
+	c.ticket.Leave(false)
 	c.cancel(nil)
 	c.caller.Arrived()
 	for _, giveBack := range slices.Backward(c.atEnd) {

@@ -19,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/intake"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -59,6 +60,7 @@ type api struct {
 	life      context.Context // Ends the writes, which outlast their requests.
 	clientFor ClientFor
 	clock     Clock
+	intake    *intake.Intake
 	timed     *metrics.Calls
 
 	reads, writes *room
@@ -70,9 +72,9 @@ type api struct {
 }
 
 // Mount adds the API, whose writes end with ctx. Until join is called, a caller must follow a redirect to the server that sent it.
-func Mount(ctx context.Context, mux Mux, clientFor ClientFor, clock Clock, timed *metrics.Calls) (join func(*Peers)) {
+func Mount(ctx context.Context, mux Mux, clientFor ClientFor, clock Clock, in *intake.Intake, timed *metrics.Calls) (join func(*Peers)) {
 	a := &api{
-		life: ctx, clientFor: clientFor, clock: clock, timed: timed,
+		life: ctx, clientFor: clientFor, clock: clock, intake: in, timed: timed,
 		reads: newPlaces("reads", maxReads, budget.MaxWait), writes: newPlaces("writes", maxWrites, maxWriteWait),
 		bodies: newBodies(), memory: budget.New("reads of large rows", maxChargedBytes),
 	}
@@ -130,6 +132,16 @@ func (a *api) deputy(r *http.Request, right access.Right) (*client.Client, error
 		return nil, err
 	}
 	return a.clientFor(r)
+}
+
+// enter waits for a call's turn, before its body is read. Nothing says whether its caller would send it again.
+func (a *api) enter(c *call, r *http.Request, deputy *client.Client, right access.Right, patience time.Duration) (err error) {
+	table, who := r.PathValue("table"), access.CallerOf(r.Context())
+	c.ticket, err = a.intake.Enter(c.ctx, &intake.Call{
+		Flow: intake.FlowOf(who.Identity(), []byte(table), right == access.Read), Table: deputy.KnownID(table),
+		Bytes: int(min(max(r.ContentLength, 0), maxBodyBytes)), Background: who.Background(), MayBeLong: true, Patience: patience,
+	})
+	return err
 }
 
 type verdict struct {

@@ -13,6 +13,7 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/intake"
 	"github.com/terntables/tern/internal/model/reduce"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
@@ -44,7 +45,7 @@ func TestTheOpenAPIFileHasEveryRouteAndParameter(t *testing.T) {
 		t.Fatal(err)
 	}
 	served := routes{}
-	Mount(t.Context(), served, func(*http.Request) (*client.Client, error) { return new(client.Client), nil }, fixedClock{}, metrics.NewCalls(prometheus.NewRegistry(), "test"))
+	Mount(t.Context(), served, func(*http.Request) (*client.Client, error) { return client.New(nil, nil), nil }, fixedClock{}, intake.New(nil), metrics.NewCalls(prometheus.NewRegistry(), "test"))
 	for at, item := range file.Paths {
 		for method, op := range map[string]*operation{http.MethodGet: item.Get, http.MethodPost: item.Post} {
 			handler := served[method+" "+at]

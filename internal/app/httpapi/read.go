@@ -41,6 +41,9 @@ func (a *api) reading(serve func(context.Context, *read) error) page {
 		}
 		c := newCall(r.Context())
 		defer c.end(a.memory)
+		if err := a.enter(c, r, deputy, access.Read, budget.MaxWait); err != nil {
+			return err
+		}
 		if err := a.reads.take(c, access.CallerOf(r.Context())); err != nil {
 			return err
 		}
@@ -63,7 +66,9 @@ func (a *api) reading(serve func(context.Context, *read) error) page {
 		if err != nil && errors.Is(context.Cause(ctx), errMadeWay) {
 			err = errMadeWay
 		}
-		return out.finish(err)
+		err = out.finish(err)
+		c.ticket.Leave(err == nil)
+		return err
 	}
 }
 

@@ -27,18 +27,20 @@ func (a *api) beginWrite(w http.ResponseWriter, r *http.Request) error {
 	}
 	c, table := newCall(a.life), r.PathValue("table")
 	stop := context.AfterFunc(r.Context(), func() { c.cancel(nil) })
-	rows, err := a.receive(c, w, r)
+	rows, err := a.receive(c, w, r, deputy)
 	if stop(); err != nil {
 		c.end()
 		return err
 	}
 	talk := a.converse(c, func(callerWaits waitCheck) (any, error) {
-		return map[string]int{"rows": len(rows.entries), "cells": rows.cells.Len()}, rows.write(c.ctx, deputy, table, callerWaits)
+		err := rows.write(c.ctx, deputy, table, callerWaits)
+		c.ticket.Leave(err == nil)
+		return map[string]int{"rows": len(rows.entries), "cells": rows.cells.Len()}, err
 	})
 	return talk.respond(w, r)
 }
 
-func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request) (*batch, error) {
+func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request, deputy *client.Client) (*batch, error) {
 	p := a.parseParams(r.URL.RawQuery)
 	rows := &batch{escaped: p.flag("escaped"), literal: p.flag("literal"), cutoff: a.clock.Cutoff}
 	if rows.escaped && rows.literal {
@@ -50,6 +52,9 @@ func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request) (*batch, 
 	if err := p.done(); err != nil {
 		return nil, err
 	}
+	if err := a.enter(c, r, deputy, access.Write, maxWriteWait); err != nil {
+		return nil, err
+	}
 	if err := a.writes.take(c, access.CallerOf(r.Context())); err != nil {
 		return nil, err
 	}
@@ -57,6 +62,10 @@ func (a *api) receive(c *call, w http.ResponseWriter, r *http.Request) (*batch, 
 	if err != nil {
 		return nil, err
 	}
+	if err := c.ticket.Work(c.ctx, maxWriteWait); err != nil {
+		return nil, err
+	}
+	defer c.ticket.Pause()
 	return rows, rows.parse(body)
 }
 

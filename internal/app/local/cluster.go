@@ -64,7 +64,8 @@ type Options struct {
 // NodeOptions are what one node has that the others of its role have not.
 type NodeOptions struct {
 	Args, Env []string
-	CPUs      string // In place of the cluster's.
+	CPUs      string   // In place of the cluster's.
+	Under     []string // The commands that its role's is under, if it is not the usual one.
 }
 
 func (o *Options) complete() (err error) {

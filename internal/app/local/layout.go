@@ -211,7 +211,7 @@ func (l *layout) nodes(o Options) []Node {
 func (l *layout) node(o Options, role Role, i int) Node {
 	name := nodeName(role, i)
 	n := Node{
-		Name: name, Role: role, Argv: []string{o.Binary, string(role), "--name", name},
+		Name: name, Role: role, Argv: slices.Concat([]string{o.Binary}, o.PerNode[name].Under, []string{string(role), "--name", name}),
 		Addr: l.addr(name, "listen"), Bigtable: l.addr(name, "bigtable"), HTTP: l.addr(name, "http"),
 		Log: filepath.Join(o.Dir, "logs", name+".log"),
 	}

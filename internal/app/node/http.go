@@ -17,6 +17,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable/admission"
+	"github.com/terntables/tern/internal/gateway/intake"
 	"github.com/terntables/tern/internal/meta/etcd/embedded"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
@@ -69,13 +70,13 @@ func (n *node) mountConsole() {
 }
 
 // mountAPI has the HTTP API act through the clients of a server's gateway, until ctx ends.
-func (n *node) mountAPI(ctx context.Context, clientFor admission.ClientFor, clock httpapi.Clock, peers *httpapi.Peers) {
+func (n *node) mountAPI(ctx context.Context, clientFor admission.ClientFor, clock httpapi.Clock, peers *httpapi.Peers, in *intake.Intake) {
 	join := httpapi.Mount(ctx, n.site, func(r *http.Request) (*client.Client, error) {
 		if ctx.Err() != nil {
 			return nil, errs.New(errs.Unreachable, "this server is stopping: ask another")
 		}
 		return clientFor(r.Context(), pages.Token(r))
-	}, clock, metrics.NewCalls(n.metrics, "tern_http_call"))
+	}, clock, in, metrics.NewCalls(n.metrics, "tern_http_call"))
 	join(peers)
 	n.hasAPI.Store(true)
 }
@@ -91,6 +92,7 @@ func (n *node) notInAPI(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) gather() ([]*dto.MetricFamily, error) {
+	n.scheduler.Load().NoteLongWork() // Of 600 servers one is being scraped much of the time, and every wide batch waits for that one.
 	if n.embedsEtcd.Load() {
 		return prometheus.Gatherers{n.metrics, prometheus.GathererFunc(embedded.Metrics)}.Gather()
 	}

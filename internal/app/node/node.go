@@ -21,6 +21,7 @@ import (
 	"github.com/terntables/tern/internal/app/node/pages"
 	"github.com/terntables/tern/internal/app/node/tuning"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/meta/etcd"
 	"github.com/terntables/tern/internal/meta/kv"
@@ -72,6 +73,7 @@ type node struct {
 	hasAPI     atomic.Bool
 	embedsEtcd atomic.Bool
 	follower   atomic.Pointer[continuity.Follower] // Nil until the node has an etcd to ask.
+	scheduler  atomic.Pointer[workclass.Scheduler] // Nil unless it is a table server.
 
 	cleanups []func()
 

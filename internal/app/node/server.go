@@ -11,11 +11,13 @@ import (
 	"github.com/terntables/tern/internal/app/httpapi"
 	"github.com/terntables/tern/internal/app/node/pages"
 	"github.com/terntables/tern/internal/app/node/tuning"
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable"
-	"github.com/terntables/tern/internal/gateway/bigtable/admission"
+	"github.com/terntables/tern/internal/gateway/bigtable/instances"
+	"github.com/terntables/tern/internal/gateway/intake"
 	"github.com/terntables/tern/internal/meta/continuity"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/observe/metrics"
@@ -74,10 +76,13 @@ func runServer(ctx context.Context, c ServerConfig) error {
 		if len(n.Etcd) > 1 {
 			n.background(func(ctx context.Context) { n.leaveIfNoStores(ctx, reg) })
 		}
+		scheduler := workclass.NewScheduler(tuning.Cores())
+		n.scheduler.Store(scheduler)
+		gate := admit.NewGate(workclass.Cores(), scheduler)
 		// The gateway outlives ctx, and so serves while tablets are handed over.
 		gatewayLease, peers := new(tabletserver.GatewayLease), &httpapi.Peers{Addr: n.addr, Pool: n.pool}
 		stopGateway := n.background(func(ctx context.Context) {
-			if err := n.serveGateway(ctx, gateway, reg, gatewayLease, peers); err != nil {
+			if err := n.serveGateway(ctx, gateway, reg, gatewayLease, peers, intake.New(gate)); err != nil {
 				n.healthy.Store(false)
 				n.Log.Error("the Bigtable gateway has stopped", "error", err)
 			}
@@ -87,7 +92,7 @@ func runServer(ctx context.Context, c ServerConfig) error {
 			Name: n.Name, Addr: n.addr, Listener: n.listener, Registry: reg, Pool: n.pool, Keyring: n.tokens(),
 			LeaseTTL: c.LeaseTTL, MemtableBytes: c.BufferBytes, CacheBytes: c.CacheBytes, LogBytes: c.LogBytes,
 			MemoryLimit: limit, Metrics: n.metrics, Log: n.Log, Ready: ready, Clock: machineClock(),
-			GatewayLease: gatewayLease, Scheduler: workclass.NewScheduler(tuning.Cores()), Pressure: tuning.Pressure, HandedOver: stopGateway,
+			GatewayLease: gatewayLease, Scheduler: scheduler, Gate: gate, Pressure: tuning.Pressure, HandedOver: stopGateway,
 			Extend: peers.Serve,
 		})
 	})
@@ -110,11 +115,13 @@ func (n *node) leaveIfNoStores(ctx context.Context, reg *registry.Registry) {
 // gatewayHost is an admission.Host.
 type gatewayHost struct {
 	*tabletserver.GatewayLease
-	*admission.Instances
+	*instances.Taken
 }
 
-func (n *node) serveGateway(ctx context.Context, l net.Listener, reg *registry.Registry, gatewayLease *tabletserver.GatewayLease, peers *httpapi.Peers) error {
-	host := gatewayHost{gatewayLease, &admission.Instances{Read: reg.Instances}}
+func (n *node) serveGateway(
+	ctx context.Context, l net.Listener, reg *registry.Registry, gatewayLease *tabletserver.GatewayLease, peers *httpapi.Peers, in *intake.Intake,
+) error {
+	host := gatewayHost{gatewayLease, &instances.Taken{Read: reg.Instances}}
 	follow := func() error {
 		cluster, err := reg.ClusterID(ctx)
 		if err == nil {
@@ -131,11 +138,11 @@ func (n *node) serveGateway(ctx context.Context, l net.Listener, reg *registry.R
 		pool := rpc.NewGatewayPool(rpc.TCP{})
 		defer pool.Close()
 		always := bigtable.Always(client.New(pool, []string{n.addr}))
-		n.mountAPI(ctx, always, gatewayLease, peers)
-		return bigtable.ServeTLS(ctx, l, nil, always, host, n.Log, timed)
+		n.mountAPI(ctx, always, gatewayLease, peers, in)
+		return bigtable.ServeTLS(ctx, l, nil, always, host, in, n.Log, timed)
 	}
 	d := &deputies{node: n}
 	defer d.dismiss(func(string) bool { return true })
-	n.mountAPI(ctx, d.clientFor, gatewayLease, peers)
-	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, judgingHost{host, &n.keyring}, n.Log, timed)
+	n.mountAPI(ctx, d.clientFor, gatewayLease, peers, in)
+	return bigtable.ServeTLS(ctx, l, n.certs.Node(), d.clientFor, judgingHost{host, &n.keyring}, in, n.Log, timed)
 }

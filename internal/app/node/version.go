@@ -6,7 +6,7 @@ import (
 )
 
 // Version is the release's number. deploy/helm/Chart.yaml has it too, and deploy/release names the packages by that.
-const Version = "0.1.0"
+const Version = "0.2.0"
 
 var pseudoVersion = regexp.MustCompile(`\d{14}-([0-9a-f]{12}(\+dirty)?)$`)
 

@@ -10,8 +10,9 @@ import (
 
 func TestTheChartAndTheChangelogHaveTheProgramsVersion(t *testing.T) {
 	for path, want := range map[string]string{
-		"deploy/helm/Chart.yaml": "\nversion: " + Version + "\nappVersion: " + Version + "\n",
-		"CHANGELOG.md":           "\n## " + Version + "\n",
+		"deploy/helm/Chart.yaml":       "\nversion: " + Version + "\nappVersion: " + Version + "\n",
+		"CHANGELOG.md":                 "\n## " + Version + "\n",
+		"docs/operating/installing.md": "tern_" + Version + "_ARCH.deb",
 	} {
 		if text, err := os.ReadFile("../../../" + path); err != nil || !strings.Contains(string(text), want) {
 			t.Errorf("%s lacks %q: %v", path, want, err)

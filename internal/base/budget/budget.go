@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/errs"
 )
 
@@ -165,6 +166,13 @@ func NewWithReserve(what string, limit, reserve int64) *Budget {
 	b := New(what, limit)
 	b.reserve = New(what, reserve)
 	return b
+}
+
+// Used returns how much is held.
+func (b *Budget) Used() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used.total()
 }
 
 func (b *Budget) half() int64 { return (b.limit + 1) / 2 }
@@ -322,6 +330,7 @@ func (b *Budget) take(ctx context.Context, c *Caller, r rank, amount int64, time
 	b.scheduleSweep()
 	b.mu.Unlock()
 
+	admit.Of(ctx).Pause()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	select {

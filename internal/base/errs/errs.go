@@ -50,13 +50,33 @@ func (k Kind) Final() bool { return k >= Invalid && k <= Denied }
 // Refused reports whether the request is known to have had no effect.
 func (k Kind) Refused() bool { return k.Retryable() || k.Final() }
 
+// Scope says what is Busy. The numbers are part of the protocol.
+type Scope uint8
+
+// The scopes. Requests outside a refusal's scope need not wait.
+const (
+	OfServer Scope = iota
+	OfTable        // The server's queue for this token's reads, or writes, of the table.
+	OfToken        // Its quota.
+	OfTablet
+)
+
 // Error is an error with a kind.
 type Error struct {
 	Kind       Kind          `cbor:"1,keyasint"`
 	Message    string        `cbor:"2,keyasint"`
-	RetryAfter time.Duration `cbor:"3,keyasint,omitempty"` // Advice that goes with Busy.
+	RetryAfter time.Duration `cbor:"3,keyasint,omitempty"` // Advice that goes with Busy, or with NotServing for a tablet that will serve here.
 	Overdue    bool          `cbor:"4,keyasint,omitempty"` // Goes with Busy too: see package late.
 	Place      time.Duration `cbor:"5,keyasint,omitempty"` // And so does this: see late.Queue.
+	// Outcome says that this is what became of a named attempt, and not just of one copy. See package once.
+	Outcome bool `cbor:"10,keyasint,omitempty"`
+	// Forgotten says that this copy did nothing, and that the node cannot tell what the others did.
+	Forgotten bool  `cbor:"11,keyasint,omitempty"`
+	Scope     Scope `cbor:"6,keyasint,omitempty"` // Which of the caller's requests RetryAfter is for.
+	// Tell says that the caller is over a limit which will last, so the client returns the error instead of trying again.
+	Tell bool `cbor:"7,keyasint,omitempty"`
+	// Future goes with Invalid: all that is wrong is a timestamp beyond the table's limit.
+	Future bool `cbor:"20,keyasint,omitempty"`
 
 	cause error // Stays on the node where the error arose.
 }
@@ -79,8 +99,17 @@ func From(err error) *Error {
 	}
 	out := &Error{Message: shorten(err.Error()), cause: err}
 	if e, ok := errors.AsType[*Error](err); ok {
-		out.Kind, out.RetryAfter, out.Overdue, out.Place = e.Kind, e.RetryAfter, e.Overdue, e.Place
+		message := out.Message
+		*out = *e
+		out.Message, out.cause = message, err
 	}
+	return out
+}
+
+// Detached is From without the cause, which may hold any amount of memory. err must not be nil.
+func Detached(err error) *Error {
+	out := From(err)
+	out.cause = nil
 	return out
 }
 

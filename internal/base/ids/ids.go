@@ -10,6 +10,9 @@ type Table uint64
 // Catalog is the table that lists the tablets of all the others.
 const Catalog Table = 1
 
+// Stream identifies a change stream. An ID is never used again, and zero means none.
+type Stream uint64
+
 // Incarnation is one life of a table server, from registering until being
 // fenced. Later incarnations have higher numbers, and zero means nobody.
 type Incarnation uint64

@@ -33,6 +33,7 @@ func Start(t testing.TB, cmd *exec.Cmd) *Process {
 	if cmd.Stderr == nil {
 		cmd.Stderr = &p.Stderr
 	}
+	cmd.WaitDelay = time.Minute // A script's children outlive it, and keep its output open.
 	Check(t, cmd.Start())
 	go func() {
 		defer close(p.Done)
@@ -113,9 +114,19 @@ func CheckLog(t testing.TB, name, log string) {
 // Eventually polls a condition every 20 ms, and ends the test if it does not hold within the timeout.
 func Eventually(t testing.TB, timeout time.Duration, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	began := time.Now()
+	for ; !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > timeout {
 			t.Fatalf("waited in vain until %s", what)
 		}
+	}
+	NoteIfClose(t, began, timeout)
+}
+
+// NoteIfClose logs a wait that has taken over half of its limit. Such a test is the next to fail by chance.
+func NoteIfClose(t testing.TB, began time.Time, limit time.Duration) {
+	t.Helper()
+	if took := time.Since(began); took > limit/2 {
+		t.Logf("a close call: %.1f s of %v", took.Seconds(), limit)
 	}
 }

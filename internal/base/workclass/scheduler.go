@@ -44,6 +44,8 @@ type Machine interface {
 	Idle() float64
 	// Yield lets the threads that wait for the caller's core go first.
 	Yield()
+	// Poll lets the goroutines go first that are ready, or whose messages have come.
+	Poll()
 	// Working is told of each request and each stint. Work that is urgent needs all the cores at once.
 	Working(urgent bool)
 	// SetServers is told how many table servers the cluster has.
@@ -94,6 +96,28 @@ func (s *Scheduler) NoteWork() {
 	}
 }
 
+// NoteLongWork comes before milliseconds of work that cannot give way. Requests then have other processors meanwhile.
+func (s *Scheduler) NoteLongWork() {
+	if s != nil {
+		s.machine.Working(true)
+	}
+}
+
+// Poll is that of the machine.
+func (s *Scheduler) Poll() {
+	if s != nil {
+		s.machine.Poll()
+	}
+}
+
+// GiveWay lets requests go first while the process does with one processor: see UseOneProcessor. A loop that may take a millisecond calls it
+// every few hundred microseconds, with no mutex held. With all processors, requests take the others, and the loop may be what they wait for.
+func (s *Scheduler) GiveWay() {
+	if allCores.Load() > 0 {
+		s.Poll()
+	}
+}
+
 // SetServers says how many table servers the cluster has. Among many, a lightly loaded one does without some cores.
 func (s *Scheduler) SetServers(n int) {
 	if s != nil {
@@ -121,19 +145,33 @@ func (s *Scheduler) Waited() time.Duration {
 
 // Charge counts so much of a core's time as bulk work, and waits for the caller's next turn, or until ctx ends.
 func (s *Scheduler) Charge(ctx context.Context, cost time.Duration) {
-	if s == nil {
-		return
-	}
-	s.machine.Working(false)
-	if wait := s.book(cost); wait > 0 {
-		s.waited.Add(int64(wait))
-		_ = backoff.Sleep(ctx, wait) // The caller's own work notices the end of ctx.
-	} else {
-		s.machine.Yield()
+	if s != nil {
+		s.charge(ctx, cost, maxCredit)
 	}
 }
 
-func (s *Scheduler) book(cost time.Duration) (wait time.Duration) {
+// charge returns how long it should have taken. On full cores it takes as long as all others do.
+func (s *Scheduler) charge(ctx context.Context, cost, credit time.Duration) (wait time.Duration) {
+	s.machine.Working(false)
+	if wait = s.book(cost, credit); wait <= 0 {
+		s.machine.Poll()
+		s.machine.Yield()
+		return 0
+	}
+	s.waited.Add(int64(wait))
+	_ = backoff.Sleep(ctx, wait) // The caller's own work notices the end of ctx.
+	return wait
+}
+
+// Book is Charge for a caller that does its own waiting. The result is not positive if it need not wait.
+func (s *Scheduler) Book(cost time.Duration) (wait time.Duration) {
+	if s == nil {
+		return 0
+	}
+	return s.book(cost, maxCredit)
+}
+
+func (s *Scheduler) book(cost, credit time.Duration) (wait time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
@@ -141,7 +179,7 @@ func (s *Scheduler) book(cost time.Duration) (wait time.Duration) {
 		s.adjust(now)
 	}
 	s.charged += cost
-	wait = min(max(s.next.Sub(now), -maxCredit)+time.Duration(float64(cost)/s.budget), maxWait)
+	wait = min(max(s.next.Sub(now), -credit)+time.Duration(float64(cost)/s.budget), maxWait)
 	s.next = now.Add(wait)
 	return wait
 }
@@ -168,6 +206,8 @@ type Task struct {
 	ctx       context.Context
 	began     time.Time // The present stint.
 	awaited   bool
+	// owed lengthens an awaited task's stint by as much as its turn was late. Otherwise an overload, in which every turn is, would starve it.
+	owed time.Duration
 }
 
 // Begin returns a task whose waits end with ctx. Its first stint begins at once.
@@ -189,24 +229,24 @@ func (t *Task) Yield() (waited time.Duration) {
 		return 0
 	}
 	stint := time.Since(t.began)
-	if stint < Bulk.Stint() {
+	if stint < Bulk.Stint()+t.owed {
 		return 0
 	}
-	s, cost := t.scheduler, min(stint, maxCharge)
+	s, cost := t.scheduler, min(stint, maxCharge+t.owed)
 	if now := time.Since(s.began); t.awaited {
 		s.asideUntil.Store(int64(now + maxWait))
 	} else if now < time.Duration(s.asideUntil.Load()) {
 		s.waited.Add(int64(asideRest * cost))
 		_ = backoff.Sleep(t.ctx, asideRest*cost) // As in Charge.
 	}
-	s.Charge(t.ctx, cost)
+	due := s.charge(t.ctx, cost, maxCredit+t.owed)
 	ended := t.began.Add(stint)
 	t.Resume()
-	return t.began.Sub(ended)
+	if waited, t.owed = t.began.Sub(ended), 0; t.awaited && waited-due > maxCredit {
+		t.owed = min(waited-due, maxWait)
+	}
+	return waited
 }
 
 // Resume begins a new stint, after a time that is not to be charged.
 func (t *Task) Resume() { t.began = time.Now() }
-
-// Excuse takes a time for which the task has been blocked out of its stint.
-func (t *Task) Excuse(blocked time.Duration) { t.began = t.began.Add(blocked) }

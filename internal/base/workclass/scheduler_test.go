@@ -14,6 +14,7 @@ import (
 // fakeMachine has 12 cores. Other work takes some, and bulk tasks report what they take.
 type fakeMachine struct {
 	others float64
+	crowd  time.Duration // How long those take that are let go first.
 	bulk   *atomic.Int64 // Nanoseconds, of all its processes.
 
 	seen int64
@@ -21,6 +22,7 @@ type fakeMachine struct {
 }
 
 func (*fakeMachine) Cores() float64 { return 12 }
+func (m *fakeMachine) Poll()        { time.Sleep(m.crowd) }
 func (*fakeMachine) Yield()         {}
 func (*fakeMachine) Working(bool)   {}
 func (*fakeMachine) SetServers(int) {}
@@ -36,6 +38,7 @@ func TestBulkWorkTakesWhatIsIdleAndIsNeverStarved(t *testing.T) {
 	for name, c := range map[string]struct {
 		processes              int
 		others                 float64
+		crowd                  time.Duration
 		interactive, expedited bool
 		want                   float64 // Cores.
 	}{
@@ -43,6 +46,7 @@ func TestBulkWorkTakesWhatIsIdleAndIsNeverStarved(t *testing.T) {
 		"in three processes":        {processes: 3, others: 5, interactive: true, want: 7 - reserve},
 		"on a saturated machine":    {processes: 1, others: 12, interactive: true, want: 12 * leastShare},
 		"while tablets wait for it": {processes: 1, others: 12, interactive: true, expedited: true, want: 12 * awaitedShare},
+		"and its turns are late":    {processes: 1, others: 12, crowd: 20 * time.Millisecond, interactive: true, expedited: true, want: 12 * awaitedShare},
 		"with no requests":          {processes: 1, others: 12, want: 8},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -53,7 +57,7 @@ func TestBulkWorkTakesWhatIsIdleAndIsNeverStarved(t *testing.T) {
 			var running sync.WaitGroup
 			stints := make([]int, tasks*c.processes)
 			for process := range c.processes {
-				s := NewScheduler(&fakeMachine{others: c.others, bulk: &bulk})
+				s := NewScheduler(&fakeMachine{others: c.others, crowd: c.crowd, bulk: &bulk})
 				begin := s.Begin
 				if c.expedited {
 					begin = s.BeginAwaited
@@ -115,4 +119,24 @@ func TestOtherBulkWorkStandsAsideOnlyWhileAwaitedWorkRuns(t *testing.T) {
 			t.Errorf("a task had %d stints in a second beside an awaited one, and %d once that was stuck", beside, after)
 		}
 	})
+}
+
+// B932.
+func TestAwaitedWorkGetsHalfOfTheTimeHoweverLongOthersKeepItsCore(t *testing.T) {
+	for _, crowd := range []time.Duration{5 * time.Millisecond, 30 * time.Millisecond, maxWait} {
+		synctest.Test(t, func(t *testing.T) {
+			const length, step = 10 * time.Second, 100 * time.Microsecond
+			s := NewScheduler(&fakeMachine{others: 12, crowd: crowd, bulk: new(atomic.Int64)})
+			defer s.Expedite()()
+			var worked time.Duration
+			for task, end := s.BeginAwaited(t.Context()), time.Now().Add(length); time.Now().Before(end); task.Yield() {
+				s.NoteInteractive()
+				time.Sleep(step)
+				worked += step
+			}
+			if worked < length*45/100 || worked > length*80/100 {
+				t.Errorf("where a turn takes %v, it worked for %v of %v", crowd, worked, length)
+			}
+		})
+	}
 }

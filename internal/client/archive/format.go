@@ -56,6 +56,7 @@ type manifest struct {
 	NoBloomFilters bool           `json:",omitempty"`
 	TierAfter      time.Duration  `json:",omitempty"`
 	MaxBytes       int64          `json:",omitempty"`
+	MaxFuture      time.Duration  `json:",omitempty"`
 	Offsets        schema.Offsets `json:",omitzero"`
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/codec"
@@ -58,6 +59,7 @@ func (j *Job) In(ctx context.Context, c *client.Client, table string, keepRules 
 	if err != nil {
 		return err
 	}
+	j.Source, j.Started = m.Backup.Table, time.UnixMicro(m.Backup.Started).UTC()
 	draft := "_copy-in." + sum([]byte(m.id() + table))[:12]
 	a := &arrival{Job: j, manifest: m, client: c, draft: draft, ledger: draft + ".done"}
 
@@ -88,7 +90,7 @@ func (j *Job) In(ctx context.Context, c *client.Client, table string, keepRules 
 	return err
 }
 
-// setLimits gives the table what its draft could not have. A size limit would stop the load, and tiering needs the rules.
+// setLimits gives the table what its draft could not have. A limit on size or timestamps would stop the load, and tiering needs the rules.
 func (a *arrival) setLimits(ctx context.Context, table *schema.Table, keepRules bool) error {
 	request := &wire.AlterTableRequest{Name: table.Name}
 	if table.MaxBytes == 0 && a.MaxBytes != 0 {
@@ -97,7 +99,10 @@ func (a *arrival) setLimits(ctx context.Context, table *schema.Table, keepRules 
 	if keepRules && table.TierAfter == 0 && a.TierAfter != 0 {
 		request.TierAfter = &a.TierAfter
 	}
-	if request.MaxBytes == nil && request.TierAfter == nil {
+	if table.MaxFuture == 0 && a.MaxFuture != 0 {
+		request.MaxFuture = &a.MaxFuture
+	}
+	if request.MaxBytes == nil && request.TierAfter == nil && request.MaxFuture == nil {
 		return nil
 	}
 	_, err := a.client.AlterTable(ctx, request)
@@ -166,8 +171,9 @@ func (a *arrival) load(ctx context.Context) error {
 	}
 	// Half, so that a later run can still give the table its rules once the draft has split.
 	mostCuts := min(wire.MaxCuts, wire.MaxDefinitionBytes/2/len(codec.Marshal(a.Families)))
+	cuts := wire.Cuts{}.Append(fewEnough(a.Cuts, mostCuts, maxCutBytes)...)
 	for _, request := range []*wire.CreateTableRequest{
-		{Name: a.draft, Families: a.changes(schema.Create), Cuts: wire.Cuts{}.Append(fewEnough(a.Cuts, mostCuts, maxCutBytes)...), NoBloomFilters: a.NoBloomFilters},
+		{Name: a.draft, Origin: a.Backup.Table, Families: a.changes(schema.Create), Cuts: cuts, NoBloomFilters: a.NoBloomFilters},
 		{Name: a.ledger, Families: []schema.Change{{Op: schema.Create, Family: doneFamily}}},
 	} {
 		request.Instance = instance

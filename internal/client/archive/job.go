@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,10 @@ type Job struct {
 
 	// How far it has come, earlier runs included. Bytes and Cells count whole tablets.
 	Tablets, TabletsDone, Bytes, Cells atomic.Int64
+
+	// In sets these to the name of the table that the backup was of, and to when it started.
+	Source  string
+	Started time.Time
 }
 
 // eachPart has work return the index of every part.

@@ -20,6 +20,7 @@ func (j *Job) Out(ctx context.Context, c *client.Client, backup string) error {
 		return err
 	}
 	m := &manifest{Backup: *table.Backup, Families: table.Families, NoBloomFilters: table.NoBloomFilters, TierAfter: table.TierAfter, MaxBytes: table.MaxBytes}
+	m.MaxFuture = table.MaxFuture
 	m.Offsets = table.Offsets
 	for _, t := range tablets[1:] {
 		m.Cuts = append(m.Cuts, t.Range.Start)

@@ -73,6 +73,11 @@ func NewDirectory(pool *rpc.Pool, seeds []string) *Directory {
 	d := &Directory{pool: pool, seeds: slices.Clone(seeds), clock: newClock(), servers: map[string]*Server{}}
 	if pool != nil {
 		pool.SetTunnels(d.tunnels)
+		pool.SetDeparted(d.departures())
+		pool.SetLocated(
+			string(late.Ask), string(wire.Write), string(wire.RelayWrite), string(wire.PutIfAbsent), string(wire.CheckAndMutate), string(wire.Modify),
+			string(wire.Read), string(wire.Reduce), string(wire.Locate),
+		)
 	}
 	return d
 }
@@ -87,6 +92,9 @@ func (d *Directory) tunnels() []string {
 	}
 	return addrs
 }
+
+// Seeds returns the addresses that it was made with. They are read-only.
+func (d *Directory) Seeds() []string { return d.seeds }
 
 // Reached reports whether any node has ever answered.
 func (d *Directory) Reached() bool {

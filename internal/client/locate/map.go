@@ -2,6 +2,7 @@ package locate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -36,8 +37,9 @@ const (
 
 	// However many callers fail, doubt is cast no more often than this. A tablet
 	// moves in milliseconds; a dead server's thousands take seconds.
-	doubtTabletEvery = 5 * time.Millisecond
-	doubtServerEvery = 100 * time.Millisecond
+	doubtTabletEvery   = 5 * time.Millisecond
+	doubtRecoveryEvery = 2 * time.Second
+	doubtServerEvery   = 100 * time.Millisecond
 	// doubtTimeout is how long a look-up keeps a call from a server that may be well.
 	doubtTimeout = 200 * time.Millisecond
 	// suspectFor is how long a server's tablets may take to find new owners.
@@ -60,12 +62,11 @@ func (c clock) within(m moment, d time.Duration) bool { return time.Duration(c.n
 // Server is an address that tablets are served at. There is one for each
 // address, so pointers to them can be compared.
 type Server struct {
-	Addr string
-	// Answers counts the writes that it has answered, so that it is not taken for frozen.
-	Answers atomic.Int64
-	number  uint32 // From 1, in the order in which the directory heard of them.
-	clock   clock
-	doubted atomic.Int64 // A moment. What was checked before it is in doubt.
+	Addr     string
+	number   uint32 // From 1, in the order in which the directory heard of them.
+	clock    clock
+	doubted  atomic.Int64 // A moment. What was checked before it is in doubt.
+	answered atomic.Int64 // The moment at which it last answered a probe.
 	// silent says that it left a question to a node that was asked later, and that no answer has named it since. Directory.mu guards it.
 	silent bool
 }
@@ -108,6 +109,7 @@ type Map struct {
 type flight struct {
 	covers keys.Range // As far as could be told beforehand.
 	wide   bool       // It starts at the first of many doubtful tablets, so the answer may end before a waiter's.
+	inBulk bool       // It is for a hole, and the client has missed so often that it asks for full replies.
 	done   chan struct{}
 	// stretches are the entries of its request's, and mayCover their keys.
 	stretches [][]entry
@@ -166,11 +168,28 @@ func (m *Map) Cached(at Place) (Tablet, bool) {
 }
 
 // Doubt records that a server has refused a place as not its own.
-func (m *Map) Doubt(at Place, server *Server) {
+func (m *Map) Doubt(at Place, server *Server) { m.doubt(at, server, doubtTabletEvery) }
+
+// DoubtSeldom records that a server is recovering a place. It may have been replaced meanwhile, and not know.
+func (m *Map) DoubtSeldom(at Place, server *Server) { m.doubt(at, server, doubtRecoveryEvery) }
+
+func (m *Map) doubt(at Place, server *Server, every time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if e := m.tree.at(m.tree.findPlace(at)); m.servers[e.server] == server && e.checked > 0 && !m.directory.clock.within(e.checked, doubtTabletEvery) {
+	if e := m.tree.at(m.tree.findPlace(at)); m.servers[e.server] == server && e.checked > 0 && !m.directory.clock.within(e.checked, every) {
 		e.checked, e.refused = 0, true
+	}
+}
+
+// Moved takes in tablets that have been announced at their new servers.
+func (m *Map) Moved(moves []wire.Arrival) {
+	now := m.directory.clock.now()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, move := range moves {
+		if at := m.tree.find(move.Range.Start); move.Table == m.table && !move.Range.Empty() && m.tree.newest(&at, move.Range) < move.Epoch {
+			m.install([]wire.Location{{Table: m.table, Range: move.Range, Epoch: move.Epoch, Owner: wire.Owner{Addr: move.Addr}}}, now)
+		}
 	}
 }
 
@@ -194,24 +213,56 @@ func (m *Map) Find(ctx context.Context, at Place) (Tablet, error) {
 	return Tablet{}, ErrNoOwner
 }
 
-// FindAll looks up row(i) for each i that Route was unsure of, several at a time
-// and in key order, so that one look-up serves many rows. It stops at an error.
+// FindAll looks up row(i) for each i that Route was unsure of, in key order, so that one look-up serves many rows. It stops at an error.
+//
+// After a pause, thousands of batches come here at once, and must leave the cores to the look-ups that they wait for. So the work
+// is by the tablet, and a batch has more goroutines only from the first row that no look-up under way will answer.
 func (m *Map) FindAll(ctx context.Context, unsure []int, row func(i int) []byte) error {
 	slices.SortFunc(unsure, func(a, b int) int { return bytes.Compare(row(a), row(b)) })
 	began := m.directory.clock.now()
+	c := caller{began, began}
+	rest, err := m.checkRows(ctx, unsure, row, &c, false)
 	var finding errgroup.Group
-	for share := range slices.Chunk(unsure, max(minShare, (len(unsure)+maxFlights-1)/maxFlights)) {
+	for share := range slices.Chunk(rest, max(minShare, (len(rest)+maxFlights-1)/maxFlights)) {
 		finding.Go(func() error {
-			c := caller{began, began}
-			for _, i := range share {
-				if err := m.check(ctx, Place{Key: row(i)}, &c); err != nil {
-					return err
-				}
-			}
-			return nil
+			_, err := m.checkRows(ctx, share, row, new(c), true)
+			return err
 		})
 	}
-	return finding.Wait()
+	return cmp.Or(err, finding.Wait())
+}
+
+// checkRows checks the tablets of some sorted rows in turn. Unless it is to ask, it stops at the first that needs a new flight, and returns the rest.
+func (m *Map) checkRows(ctx context.Context, rows []int, row func(i int) []byte, c *caller, ask bool) (rest []int, _ error) {
+	for checked := 0; ; checked = 1 {
+		var needsNew bool
+		if rows, needsNew = m.skipChecked(rows, checked, row, c.began); len(rows) == 0 || needsNew && !ask {
+			return rows, nil
+		}
+		if err := m.check(ctx, Place{Key: row(rows[0])}, c); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// skipChecked returns the rows from the first that needs a flight, and whether that is a new one. The first so many, and their tablets, have been checked.
+func (m *Map) skipChecked(rows []int, checked int, row func(i int) []byte, since moment) (rest []int, needsNew bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for ; len(rows) > 0; checked-- {
+		at := Place{Key: row(rows[0])}
+		if checked <= 0 {
+			if f, needsNew := m.join(at, since, true, true); f != nil || needsNew {
+				return rows, needsNew
+			}
+		}
+		s := m.tree.findPlace(at)
+		end := m.tree.rangeOf(s).End
+		for rows = rows[1:]; len(rows) > 0 && m.tree.at(s).known && keys.Below(row(rows[0]), end); {
+			rows = rows[1:]
+		}
+	}
+	return nil, false
 }
 
 // ErrNoOwner says that the catalog was read, and names no server for the tablet.
@@ -247,8 +298,13 @@ func (m *Map) check(ctx context.Context, at Place, c *caller) error {
 // await waits for a flight. If that is slow, and the place is in doubt only because its server
 // once failed to answer, it ends early when that server answers: the catalog may be away for seconds.
 func (m *Map) await(ctx context.Context, f *flight, at Place, since moment) (landed bool, _ error) {
-	slow := time.NewTimer(doubtTimeout - time.Duration(m.directory.clock.now()-since))
+	left := doubtTimeout - time.Duration(m.directory.clock.now()-since)
+	if left <= 0 && m.lastServer(at).hasJustAnswered() { // Each tablet of a batch comes here.
+		return false, nil
+	}
+	slow := time.NewTimer(left)
 	defer slow.Stop()
+	var server *Server
 	for probed := (<-chan singleflight.Result)(nil); ; {
 		select {
 		case <-f.done:
@@ -256,26 +312,37 @@ func (m *Map) await(ctx context.Context, f *flight, at Place, since moment) (lan
 		case <-ctx.Done():
 			return false, errs.New(errs.Unreachable, "no answer yet from the catalog: %w", ctx.Err())
 		case <-slow.C:
-			m.mu.RLock()
-			e := *m.tree.at(m.tree.findPlace(at))
-			server := m.servers[e.server]
-			if m.mu.RUnlock(); server != nil && e.checked > 0 {
+			if server = m.lastServer(at); server != nil {
 				probed = m.directory.probe(server.Addr)
 			}
 		case result := <-probed:
 			if result.Err == nil {
+				server.answered.Store(int64(server.clock.now()))
 				return false, nil
 			}
 		}
 	}
 }
 
-// board returns a flight to wait for, or nil if the place needs none. Only a place's first flight counts on stretches.
-func (m *Map) board(at Place, since moment, wide, first bool) (f *flight, mine bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	s := m.tree.findPlace(at)
-	e := m.tree.at(s)
+// lastServer returns that of a place, or nil if it has none or has refused the place.
+func (m *Map) lastServer(at Place) *Server {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if e := m.tree.at(m.tree.findPlace(at)); e.checked > 0 {
+		return m.servers[e.server]
+	}
+	return nil
+}
+
+// hasJustAnswered reports whether the server, which may be nil, has lately answered a probe, and has not been doubted since.
+func (s *Server) hasJustAnswered() bool {
+	return s != nil && s.answered.Load() >= s.doubted.Load() && s.clock.within(moment(s.answered.Load()), doubtTimeout)
+}
+
+// join returns a flight in progress to wait for, or whether the place needs a new one. Only a place's first flight counts on stretches.
+// It needs m.mu, if only to read.
+func (m *Map) join(at Place, since moment, wide, first bool) (f *flight, needsNew bool) {
+	e := m.tree.at(m.tree.findPlace(at))
 	ownerless := e.server == 0 && m.directory.clock.within(e.checked, doubtTabletEvery)
 	if m.trusted(e) || ownerless || e.checked >= since {
 		return nil, false
@@ -289,6 +356,23 @@ func (m *Map) board(at Place, since moment, wide, first bool) (f *flight, mine b
 	if len(m.flights) == maxFlights+maxWaiting {
 		return m.flights[0], false
 	}
+	return nil, true
+}
+
+// board returns a flight to wait for, or nil if the place needs none.
+func (m *Map) board(at Place, since moment, wide, first bool) (f *flight, mine bool) {
+	m.mu.RLock() // When a server dies, every batch comes here, and few of those begin a flight.
+	f, needsNew := m.join(at, since, wide, first)
+	if m.mu.RUnlock(); !needsNew {
+		return f, false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if f, needsNew = m.join(at, since, wide, first); !needsNew {
+		return f, false
+	}
+	s := m.tree.findPlace(at)
+	e := m.tree.at(s)
 	f = &flight{covers: m.tree.rangeOf(s), done: make(chan struct{})}
 	m.flights = append(m.flights, f)
 	if server := m.servers[e.server]; e.refused {
@@ -304,6 +388,7 @@ func (m *Map) board(at Place, since moment, wide, first bool) (f *flight, mine b
 		f.covers = f.covers.Intersect(m.directory.reach(m.table, at))
 		request.End = m.tree.rangeOf(s).End
 		request.Ahead, m.ahead = m.ahead, min(4*m.ahead, wire.MaxLocations-1)
+		f.inBulk = request.Ahead == wire.MaxLocations-1
 	} else if wide {
 		reach := m.directory.reach(m.table, at)
 		from, to := m.doubtsAround(s, reach)
@@ -350,7 +435,30 @@ func (m *Map) fly(f *flight, ask func(room *wire.Hints) (*wire.LocateReply, erro
 		f.end = reply.Tablets[len(reply.Tablets)-1].Range.End
 		m.installTenures(f, reply, began)
 		m.install(reply.Tablets, began)
+		if f.inBulk && keys.CompareEnds(f.end, f.covers.End) >= 0 {
+			m.fillBefore(reply.Tablets[0].Range.Start)
+		}
 	}
+}
+
+// fillBefore looks up the start of the hole that ends at a key, if there is one. Nobody need wait for that. It needs m.mu.
+//
+// An answer fills a hole from the row that missed onwards, so each would leave a smaller hole. The last ones are of one tablet,
+// and among a million those would hold up over 1% of a writer's batches for its first hour.
+func (m *Map) fillBefore(end []byte) {
+	at := Place{Key: end, Before: true}
+	s := m.tree.findPlace(at)
+	hole := m.tree.rangeOf(s).Intersect(m.directory.reach(m.table, at))
+	isAsked := func(f *flight) bool { return f.covers.Overlaps(hole) }
+	if len(end) == 0 || m.tree.at(s).known || len(m.flights) >= maxFlights || slices.ContainsFunc(m.flights, isAsked) {
+		return
+	}
+	f := &flight{covers: hole, wide: true, done: make(chan struct{})}
+	m.flights = append(m.flights, f)
+	request := &wire.LocateRequest{Table: m.table, Key: hole.Start, End: hole.End, Ahead: wire.MaxLocations - 1, Hints: true}
+	go m.fly(f, func(room *wire.Hints) (*wire.LocateReply, error) {
+		return m.directory.lookUp(context.Background(), request, room)
+	})
 }
 
 // install adds adjacent tablets, except where the map has something newer:

@@ -2,6 +2,7 @@ package locate_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/rpc/wire/wiretest"
@@ -198,4 +200,57 @@ func TestServersThatDiedTogetherAreLookedUpTogether(t *testing.T) {
 			t.Errorf("after %d look-ups, the map still names a server that is dead", lookUps(c)-before)
 		}
 	})
+}
+
+// B971. Each answer left a smaller hole before the row that had missed.
+func TestBugAWritersLastLookUpsComeSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tablets = 9000
+		_, _, m := start(t, tablets)
+		random, misses, last := testkit.Rand(t), 0, 0
+		for n, i := range random.Perm(tablets) {
+			if _, sure := m.Cached(place(i)); !sure {
+				misses, last = misses+1, n
+			}
+			find(t, m, i)
+			synctest.Wait()
+		}
+		if t.Logf("%d rows missed, and the last was row %d", misses, last); misses > 3*tablets/wire.MaxLocations {
+			t.Error("that is too many")
+		}
+	})
+}
+
+// BenchmarkBatchesMeetADeadServer routes 500 batches of 500 rows at once, of which a third were a dead server's.
+func BenchmarkBatchesMeetADeadServer(b *testing.B) {
+	const tablets = 63
+	var cuts []string
+	rows := make([][]byte, 500)
+	for i := range rows {
+		if rows[i] = []byte(key(i % tablets)); i > 0 && i < tablets {
+			cuts = append(cuts, key(i))
+		}
+	}
+	c := wiretest.Start(b, cuts...)
+	m := locate.NewMap(locate.NewDirectory(c.Pool, []string{wiretest.Master}), c.ID())
+	first, err := m.Find(b.Context(), place(0))
+	if err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		b.StopTimer()
+		time.Sleep(110 * time.Millisecond) // Until a doubt counts again.
+		first.Server.Doubt()
+		unsure := m.Route(make([]*locate.Server, len(rows)), func(i int) []byte { return rows[i] })
+		b.StartTimer()
+		var batches sync.WaitGroup
+		for range 500 {
+			batches.Go(func() {
+				if err := m.FindAll(b.Context(), slices.Clone(unsure), func(i int) []byte { return rows[i] }); err != nil {
+					b.Error(err)
+				}
+			})
+		}
+		batches.Wait()
+	}
 }

@@ -36,7 +36,7 @@ func (c cluster) round(rng *rand.Rand, noise float64) int {
 		for _, tablet := range c[i] {
 			tablet.Load *= 1 + noise*(2*rng.Float64()-1)
 			servers[i].add(tablet, 1)
-			servers[i].Movable = append(servers[i].Movable, tablet)
+			servers[i].Movable, servers[i].Hot = append(servers[i].Movable, tablet), servers[i].Hot+tablet.HotLoad()
 		}
 	}
 	moves := Moves(servers, 32, nil)
@@ -75,6 +75,16 @@ func TestTheNeighboursOfAnUnsplittableTabletLeave(t *testing.T) {
 	c := cluster{append(tablets(1, 300_000, 0), tablets(10, 5000, 0)...), tablets(10, 5000, 0), tablets(10, 5000, 0)}
 	if c.settle(t); len(c[0]) != 1 || c[0][0].Load != 300_000 {
 		t.Fatalf("the hot tablet's server has %v", c[0])
+	}
+}
+
+// B970. One device's dashboards had the master move all the 2,000 tablets beside it, though the server was nearly idle.
+func TestBugSlightTabletsLeaveAHotOneOnlyIfItsServerIsBusy(t *testing.T) {
+	for hot, leave := range map[float64]bool{26_000: false, 260_000: false, busyLoad: true} {
+		c := cluster{append(tablets(1, hot, 0), tablets(2000, 16, 0)...), tablets(2000, 16, 0), tablets(2000, 16, 0)}
+		if moved := c.settle(t); (moved > 0) != leave {
+			t.Errorf("beside a tablet with a load of %v, %d were moved", hot, moved)
+		}
 	}
 }
 

@@ -20,6 +20,10 @@ const (
 	// otherwise keep thousands on the move.
 	slightLoad = 50
 	wideGap    = 4 * negligibleLoad
+	// A dashboard can make one tablet outweigh the thousands beside it, whose moves would then cost more than it does. So until
+	// a server is full or has busyLoad, about a core, a gap that is due to its hot tablets moves only those with hotShare of their load.
+	busyLoad = 500_000
+	hotShare = 0.01
 	// tabletBytes is added to each tablet's size, so that empty ones are spread too.
 	tabletBytes = 64 << 20
 	// A move must shrink the gap between its two servers by a good part.
@@ -39,6 +43,14 @@ type Weight struct {
 func (w Weight) load() float64 { return w.Load }
 func (w Weight) size() float64 { return float64(w.Bytes) + tabletBytes*float64(w.Tablets) }
 
+// HotLoad is the load of a tablet, unless that is negligible.
+func (w Weight) HotLoad() float64 {
+	if w.Load < negligibleLoad {
+		return 0
+	}
+	return w.Load
+}
+
 func (w *Weight) add(o Weight, sign int) {
 	w.Load, w.Bytes, w.Tablets = w.Load+float64(sign)*o.Load, w.Bytes+int64(sign)*o.Bytes, w.Tablets+sign*o.Tablets
 }
@@ -47,8 +59,16 @@ func (w *Weight) add(o Weight, sign int) {
 type Server struct {
 	Weight
 	Movable []Weight
-	Full    bool // It is slowing its writers, so its load understates what it is asked for.
+	Hot     float64 // The sum of Weight.HotLoad over its busiest tablets, movable or not.
+	Full    bool    // It is slowing its writers, so its load understates what it is asked for.
+
+	Name    string   // These two are for a History.
+	Keys    []string // Of Movable.
+	passing bool     // If its load is out of line, that has yet to last.
 }
+
+// loadSlack is how far from the mean a server's load is in line.
+func loadSlack(mean float64) float64 { return max(tolerance*mean, negligibleLoad) }
 
 // Move gives servers[From].Movable[Tablet] to servers[To].
 type Move struct {
@@ -91,11 +111,16 @@ func Moves(servers []Server, limit int, last []Move) []Move {
 			p.servers[i].Full = s.Full || s.Load > meanLoad/2
 		}
 	}
-	loadSlack := max(tolerance*meanLoad, negligibleLoad)
+	slack := loadSlack(meanLoad)
 	unfinished := func(forLoad bool) bool { return len(last) >= Convoy && last[0].ForLoad == forLoad }
 
-	p.even(Weight.load, meanLoad, loadSlack, unfinished(true), func(from, tablet, to Weight) bool {
-		return tablet.Load >= slightLoad || from.Load-to.Load >= wideGap || (1-tolerance)*from.size() > to.size()
+	p.even(Weight.load, meanLoad, slack, unfinished(true), func(from *Server, tablet Weight, to *Server) bool {
+		lasts := !from.passing && from.Load > meanLoad || !to.passing && to.Load < meanLoad || unfinished(true)
+		hot := from.Hot
+		if from.Full || from.Load >= busyLoad {
+			hot = 0
+		}
+		return lasts && (tablet.Load >= max(slightLoad, hotShare*hot) || from.Load-hot-to.Load >= wideGap || (1-tolerance)*from.size() > to.size())
 	})
 	for i := range p.moves {
 		p.moves[i].ForLoad = true
@@ -103,8 +128,8 @@ func Moves(servers []Server, limit int, last []Move) []Move {
 	if len(p.moves) > 0 {
 		return p.moves
 	}
-	p.even(Weight.size, meanSize, tolerance*meanSize, unfinished(false), func(from, tablet, to Weight) bool {
-		return to.Load+tablet.Load <= meanLoad+loadSlack/2 && from.Load-tablet.Load >= min(to.Load, meanLoad-loadSlack/2)
+	p.even(Weight.size, meanSize, tolerance*meanSize, unfinished(false), func(from *Server, tablet Weight, to *Server) bool {
+		return to.Load+tablet.Load <= meanLoad+slack/2 && from.Load-tablet.Load >= min(to.Load, meanLoad-slack/2)
 	})
 	return p.moves
 }
@@ -117,7 +142,7 @@ type planner struct {
 }
 
 // even levels one measure, if some server is further than slack from its mean.
-func (p *planner) even(measure func(Weight) float64, mean, slack float64, begun bool, allowed func(from, tablet, to Weight) bool) {
+func (p *planner) even(measure func(Weight) float64, mean, slack float64, begun bool, allowed func(from *Server, tablet Weight, to *Server) bool) {
 	off := func(server int) float64 { return measure(p.servers[server].Weight) - mean }
 	order := make([]int, len(p.servers))
 	for i := range order {
@@ -153,15 +178,17 @@ func (p *planner) even(measure func(Weight) float64, mean, slack float64, begun 
 
 func (p *planner) take(move Move) {
 	tablet := p.servers[move.From].Movable[move.Tablet]
-	p.servers[move.From].add(tablet, -1)
-	p.servers[move.To].add(tablet, 1)
+	from, to := &p.servers[move.From], &p.servers[move.To]
+	from.add(tablet, -1)
+	to.add(tablet, 1)
+	from.Hot, to.Hot = max(from.Hot-tablet.HotLoad(), 0), to.Hot+tablet.HotLoad()
 	p.taken[[2]int{move.From, move.Tablet}] = true
 	p.moves = append(p.moves, move)
 }
 
 // best picks the tablet that comes nearest to closing the gap between two servers.
 func (p *planner) best(from, to int, gap float64, measure func(Weight) float64,
-	allowed func(from, tablet, to Weight) bool,
+	allowed func(from *Server, tablet Weight, to *Server) bool,
 ) (move Move, found bool) {
 	least := math.Inf(1)
 	for i, tablet := range p.servers[from].Movable {
@@ -169,7 +196,7 @@ func (p *planner) best(from, to int, gap float64, measure func(Weight) float64,
 		// One that carries next to nothing is not worth its move either.
 		useful := w <= usefulShare*gap && w*float64(20*max(p.servers[from].Tablets, 10)) >= gap
 		if left := math.Abs(gap - 2*w); useful && left < least && !p.taken[[2]int{from, i}] &&
-			allowed(p.servers[from].Weight, tablet, p.servers[to].Weight) {
+			allowed(&p.servers[from], tablet, &p.servers[to]) {
 			move, found, least = Move{From: from, Tablet: i, To: to}, true, left
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/storage/storerpc"
 )
 
 // The calls. A server that is not the incarnation named says errs.NotServing.
@@ -44,10 +45,14 @@ const (
 	Discard = rpc.Method[For[ids.Table], rpc.None]("control.discard")
 	// ExpireLog has a server rid the disks of all that its data log now has. It does not wait for that.
 	ExpireLog = rpc.Method[For[rpc.None], rpc.None]("control.expire-log")
+	// LogEnd asks how far a server's data log is durable.
+	LogEnd = rpc.Method[For[rpc.None], ids.Position]("control.log-end")
+	// Uncache has a server drop from memory what it has cached of the files that it no longer uses.
+	Uncache = rpc.Method[For[rpc.None], rpc.None]("control.uncache")
 	// Writing asks which of a server's files may be on their way into the catalog.
 	Writing = rpc.Method[For[rpc.None], WritingReply]("control.writing")
-	// InUse asks which files a server may still read.
-	InUse = rpc.Method[For[rpc.None], []ids.File]("control.in-use")
+	// InUse asks which files a server may still read, of those that a filter has at length zero, or of all if it is nil.
+	InUse = rpc.Method[For[*storerpc.Filter], []ids.File]("control.in-use")
 	// LogRows succeeds once a server's own log has the rows of all its tablets, but for those of the catalog.
 	LogRows = rpc.Method[For[rpc.None], rpc.None]("control.log-rows")
 	// Held returns the rows, as last committed, of those of a server's tablets whose catalog keys are in some ranges.
@@ -95,6 +100,8 @@ type PollRequest struct {
 	MoreOffers int `cbor:",omitempty"`
 	// Shunned says that the server is cut off, and will get no tablets. So it may still declare itself unused.
 	Shunned bool `cbor:",omitempty"`
+	// PulseAfter, unless it is nil, asks for a Pulse. It is the Mark of the last, or zero.
+	PulseAfter *uint64 `cbor:",omitempty"`
 	// Quotas is nil until the master has heard from the servers.
 	Quotas *quota.Ruling `cbor:",omitempty"`
 }
@@ -110,9 +117,15 @@ type Report struct {
 	Releases uint64 `cbor:",omitempty"`
 	// MissedStores has the addresses of running storage nodes that the server needs, and of which none answers: those of a
 	// volume that it has had to read, or those without which it cannot change a tablet of the catalog.
-	MissedStores []string     `cbor:",omitempty"`
-	MissedBucket BucketFaults `cbor:",omitzero"`
-	Quotas       quota.Usage  `cbor:",omitempty"`
+	MissedStores  []string     `cbor:",omitempty"`
+	AvoidedStores []string     `cbor:",omitempty"` // As in files.Client.Avoided.
+	MissedBucket  BucketFaults `cbor:",omitzero"`
+	Quotas        quota.Usage  `cbor:",omitempty"`
+	// Unpublished says that its log is held for some batch of a change stream, which only a Round can end.
+	Unpublished bool                        `cbor:",omitempty"`
+	HeldBack    map[ids.Table]wire.HeldBack `cbor:",omitempty"`
+
+	Pulse *Pulse `cbor:",omitempty"`
 
 	Weight  balance.Weight
 	Movable []Offer         // The busiest tablets, and a few others.
@@ -148,9 +161,9 @@ const (
 	Probe    Verb = iota // Nothing: the reply says which tablets are served.
 	Cold                 // Nothing: the reply says which are as in Report.Cold.
 	Flush                // Write the buffers to files.
-	Compact              // Flush, and merge all files into one.
+	Compact              // Flush, and merge the files that have keys of Order.Rows into one.
 	Alter                // Go over to the families of Order.Table.
-	DropRows             // Delete Order.Range.
+	DropRows             // Delete Order.Rows.
 	Release              // Flush, and give the tablets up. Only one flush's worth is done.
 	Split                // Cut one tablet at Order.Keys.
 	Merge                // Join two adjacent tablets.
@@ -164,8 +177,8 @@ type Order struct {
 	Verb    Verb
 	Tablets []wire.Location // Of one table, in key order.
 	Table   schema.Table    `cbor:",omitzero"`
-	Range   keys.Range
-	Ticket  ids.Ticket `cbor:",omitempty"` // Of a DropRows or a Cancel. It goes into the tablets' rows.
+	Rows    keys.Set        `cbor:",omitempty"` // Of a DropRows, a Cancel or a Compact.
+	Ticket  ids.Ticket      `cbor:",omitempty"` // Of a DropRows or a Cancel. It goes into the tablets' rows.
 	Keys    [][]byte
 	// ByRange has the server compare the Ticket, and only with those of the same rows. It may then take the order though other drops have raised the epoch.
 	ByRange bool `cbor:",omitempty"`

@@ -43,8 +43,10 @@ type Timeline struct {
 // Tables is a node's copy of the tables' records.
 type Tables = registry.Mirror[registry.Table]
 
-// Register has s answer wire.GetDirectory, wire.CheckHistory and wire.Describe until ctx ends.
-func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *catalog.Client, pool *rpc.Pool, timeline Timeline) (*Tables, error) {
+// Register has s answer wire.GetDirectory, wire.CheckHistory, wire.Describe and wire.Departed until ctx ends.
+func Register(
+	ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *catalog.Client, pool *rpc.Pool, servers *registry.Mirror[registry.Server], timeline Timeline,
+) (*Tables, error) {
 	leaders, err := reg.MirrorLeader(ctx)
 	if err != nil {
 		return nil, err
@@ -53,6 +55,7 @@ func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *c
 	if err != nil {
 		return nil, err
 	}
+	handleDeparted(ctx, s, pool, &departures{servers: servers, leaders: leaders})
 	inDoubt := func() bool { return timeline.InDoubt != nil && timeline.InDoubt() }
 	wire.GetDirectory.Handle(s, func(ctx context.Context, _ *rpc.None) (*wire.Directory, error) {
 		if timeline.Stale != nil && timeline.Stale() {
@@ -83,7 +86,7 @@ func Register(ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *c
 		if request.Lately && found && known[i].Stage == registry.Ready && !inDoubt() {
 			return &known[i].Table, nil
 		}
-		if err := schema.CheckTableName(request.Name); err != nil { // Clients send an empty name to see that the node runs.
+		if err := schema.CheckServedName(request.Name); err != nil { // Clients send an empty name to see that the node runs.
 			return nil, err
 		}
 		if err := timeline.Check(ctx); err != nil {

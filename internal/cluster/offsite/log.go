@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/replay"
 	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/stream"
 	"github.com/terntables/tern/internal/storage/files"
 )
 
@@ -38,7 +39,7 @@ func newChunkWriter(object Object, after ids.Position) *ChunkWriter {
 func (w *ChunkWriter) Add(record []byte) {
 	w.Last++
 	w.Bytes += len(record)
-	if parsed, err := replay.Parse(record); err == nil && parsed.Table <= ids.Catalog {
+	if parsed, err := replay.Parse(record); err == nil && (parsed.Table <= ids.Catalog || parsed.Dropped != nil) {
 		record = nil
 	}
 	w.frame = append(binary.AppendUvarint(w.frame, uint64(len(record))), record...)
@@ -104,7 +105,7 @@ func ImportedSegments(ctx context.Context, reg *registry.Registry, fc *files.Cli
 }
 
 // ReadImported is wal.Read for one of ImportedSegments. It gives each record the ID of the table that
-// was restored from the record's own, and leaves out those of other tables.
+// was restored from the record's own, takes it out of its stream, and leaves out those of other tables.
 func ReadImported(ctx context.Context, reg *registry.Registry, fc *files.Client, seg registry.Segment, each func(ids.Position, []byte) error) error {
 	source, folder, err := openSource(ctx, reg, fc, seg.File.Volume)
 	if err != nil || slices.Contains(source.GivenUp, seg.File.Seq) {
@@ -118,7 +119,7 @@ func ReadImported(ctx context.Context, reg *registry.Registry, fc *files.Client,
 	var renamed []byte
 	return folder.blame(chunk.Object.String(), chunk.Records(object, func(position ids.Position, stored []byte) error {
 		record, err := replay.Parse(stored)
-		record.Table = source.Tables[record.Table]
+		record.Table, record.Mark = source.Tables[record.Table], stream.Mark{}
 		if err != nil || record.Table == 0 {
 			return err
 		}

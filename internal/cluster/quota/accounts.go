@@ -12,7 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/block"
@@ -28,10 +28,6 @@ const (
 )
 
 const (
-	// MaxDelay is how long a call may be kept waiting. It is then refused, and its client sends it again.
-	MaxDelay = 250 * time.Millisecond
-	// maxWaiting keeps the calls of one token from filling the room that all share.
-	maxWaiting = 16
 	// usedOver is about the time over which Demand.Used is averaged.
 	usedOver = 2 * time.Second
 	// forgetAfter is how long an account outlasts its last call, if it has no debt.
@@ -148,29 +144,19 @@ func (p Payment) Settle(rows, bytes int) {
 	}
 }
 
-// Admit waits until the token's earlier calls are paid for, and then counts this one, however large it is.
-// If that would take longer than maxDelay, it refuses with an error that clients wait out.
-func (a Account) Admit(ctx context.Context, rows, bytes int, maxDelay time.Duration) (Payment, error) {
-	b := a.bucket
-	if b == nil {
+// Admit counts a call, however large it is, if the token's earlier calls are paid for. Otherwise it refuses with an error that clients wait out.
+func (a Account) Admit(rows, bytes int) (Payment, error) {
+	if !a.Limited() {
 		return Payment{}, nil
 	}
-	cost, deadline := a.cost(int64(rows), int64(bytes)), time.Now().Add(maxDelay)
-	for {
-		wait := b.add(cost, burst)
-		if wait == 0 {
-			return Payment{a, cost}, nil
-		}
-		// A call that is bound to be refused waits too, or its client would send it all the more often.
-		wait = min(wait, time.Until(deadline))
-		waited := b.waiting.Add(1) <= maxWaiting && wait > 0 && backoff.Sleep(ctx, wait) == nil
-		if b.waiting.Add(-1); !waited {
-			return Payment{}, a.refusal()
-		}
+	cost := a.cost(int64(rows), int64(bytes))
+	if wait := a.bucket.add(cost, burst); wait > 0 {
+		return Payment{}, a.refusal(wait)
 	}
+	return Payment{a, cost}, nil
 }
 
-func (a Account) refusal() error {
+func (a Account) refusal(wait time.Duration) error {
 	var limits []string
 	if n := a.token.RowsPerSecond; n > 0 {
 		limits = append(limits, fmt.Sprint(n, " rows"))
@@ -178,14 +164,13 @@ func (a Account) refusal() error {
 	if n := a.token.BytesPerSecond; n > 0 {
 		limits = append(limits, humanize.IBytes(uint64(n)))
 	}
-	return errs.New(errs.Busy, "the token %q is over its limit of %s a second: slow down", a.token.Name, strings.Join(limits, " and "))
+	return admit.Refusal(errs.OfToken, wait, fmt.Sprintf("the token %q is over its limit of %s a second: slow down", a.token.Name, strings.Join(limits, " and ")))
 }
 
 // bucket is a leaky bucket, which drains at the server's share of a token's limit.
 type bucket struct {
 	ledger  *Ledger
 	token   string
-	waiting atomic.Int32
 	batches batches
 
 	mu      sync.Mutex // Guards the fields below.

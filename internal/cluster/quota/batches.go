@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"context"
 	"slices"
 	"sync"
 
@@ -12,15 +11,15 @@ import (
 const maxBatches = 64
 
 // AdmitPart is Admit for a write that may be a part of a batch. Once one part has been admitted, the others are counted but do not wait.
-func (a Account) AdmitPart(ctx context.Context, batch uint64, rows, bytes int) (Payment, error) {
+func (a Account) AdmitPart(batch uint64, rows, bytes int) (Payment, error) {
 	if batch == 0 || !a.Limited() {
-		return a.Admit(ctx, rows, bytes, MaxDelay)
+		return a.Admit(rows, bytes)
 	}
 	if a.bucket.batches.follow(batch, bytes) {
 		a.Spend(int64(rows), int64(bytes))
 		return Payment{a, a.cost(int64(rows), int64(bytes))}, nil
 	}
-	paid, err := a.Admit(ctx, rows, bytes, MaxDelay)
+	paid, err := a.Admit(rows, bytes)
 	if err == nil {
 		a.bucket.batches.begin(batch)
 	}

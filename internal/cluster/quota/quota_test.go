@@ -58,7 +58,7 @@ func TestATokensRateHoldsOverAllServers(t *testing.T) {
 			for i, rate := range c.offered {
 				callers.Go(func() {
 					for tick := time.Tick(time.Duration(rowsPerCall / rate * float64(time.Second))); ctx.Err() == nil; <-tick {
-						if _, err := servers[i].Account(ctx).Admit(ctx, rowsPerCall, rowsPerCall*rowBytes, MaxDelay); err == nil {
+						if _, err := servers[i].Account(ctx).Admit(rowsPerCall, rowsPerCall*rowBytes); err == nil {
 							done[i].Add(rowsPerCall)
 						}
 					}
@@ -84,39 +84,30 @@ func TestATokensRateHoldsOverAllServers(t *testing.T) {
 	}
 }
 
-func TestATokenInDebtHoldsFewCallsAndNoOtherToken(t *testing.T) {
+func TestATokenInDebtIsRefusedAtOnceAndHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var l Ledger
 		grants := access.Grants{RowsPerSecond: 10}
 		ctx := bearer(t.Context(), "greedy", grants)
-		paid, err := l.Account(ctx).Admit(ctx, 1000, 0, 0)
+		paid, err := l.Account(ctx).Admit(1000, 0)
 		if err != nil {
 			t.Fatalf("a first call that is larger than the limit gave %v", err)
 		}
-		var callers sync.WaitGroup
-		var refused atomic.Int64
-		for range 100 {
-			callers.Go(func() {
-				if _, err := l.Account(ctx).Admit(ctx, 1, 0, MaxDelay); errs.Is(err, errs.Busy) && strings.Contains(err.Error(), "10 rows a second") {
-					refused.Add(1)
-				}
-			})
-		}
-		if synctest.Wait(); refused.Load() != 100-maxWaiting {
-			t.Errorf("%d of 100 calls were refused at once", refused.Load())
+		_, err = l.Account(ctx).Admit(1, 0)
+		if e := errs.From(err); e == nil || e.Kind != errs.Busy || e.Scope != errs.OfToken || e.RetryAfter <= 0 || !strings.Contains(e.Message, "10 rows a second") {
+			t.Errorf("the next call gave %+v", e)
 		}
 		other := bearer(t.Context(), "other", grants)
-		if _, err := l.Account(other).Admit(other, 1, 0, 0); err != nil {
+		if _, err := l.Account(other).Admit(1, 0); err != nil {
 			t.Errorf("another token got %v", err)
 		}
-		callers.Wait()
 
 		time.Sleep(forgetAfter)
 		if tokens := l.Usage(nil).Tokens; len(tokens) != 1 || !tokens["greedy"].Hungry {
 			t.Errorf("after a minute the accounts are %v, and only the one in debt should be left", tokens)
 		}
 		paid.Settle(0, 0)
-		if _, err := l.Account(ctx).Admit(ctx, 1, 0, 0); err != nil {
+		if _, err := l.Account(ctx).Admit(1, 0); err != nil {
 			t.Errorf("after a refund: %v", err)
 		}
 	})
@@ -172,7 +163,7 @@ func TestOnlyAnAdmittedBatchGoesOnInDebtAndNotForEver(t *testing.T) {
 		account, passed := new(Ledger).Account(ctx), map[uint64]int{}
 		for range 100 {
 			for _, batch := range []uint64{7, 8, 0} {
-				if _, err := account.AdmitPart(ctx, batch, 1, 250<<20); err == nil {
+				if _, err := account.AdmitPart(batch, 1, 250<<20); err == nil {
 					passed[batch]++
 				}
 			}

@@ -34,7 +34,7 @@ func Of(name string, servers int) (group int) {
 	return group
 }
 
-// Cut returns the members of each group. The first is the group's relay, and the second its deputy.
+// Cut returns the members of each group. The first is the group's relay, and the next take its place if it fails.
 func Cut(roster []registry.Server) [][]registry.Server {
 	groups := make([][]registry.Server, Count(len(roster)))
 	for _, s := range roster {
@@ -50,7 +50,7 @@ func Cut(roster []registry.Server) [][]registry.Server {
 	return groups
 }
 
-// spread gives each group a relay, and then a deputy, on the machine that has the fewest of those so far.
+// spread gives each group a relay, and then a second candidate, on the machine that has the fewest of those so far.
 // Every writer calls every relay, so two on one machine can fill its link.
 func spread(groups [][]registry.Server) {
 	posts := map[string]int{}

@@ -14,6 +14,7 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/stream"
 )
 
 // One call of Save takes edit sets until it has this much, or this many. They share a
@@ -31,7 +32,8 @@ const (
 type EditSet struct {
 	Assignment int
 	Through    ids.Position
-	Clock      int64 // No timestamp that the dead server chose for a cell is later.
+	Clock      int64        // No timestamp that the dead server chose for a cell is later.
+	Stamp      stream.Stamp // Nor is the stamp of any of its records.
 
 	runs  []run
 	bytes int64
@@ -91,6 +93,9 @@ type recoveredEdits struct {
 func (s *recoveredEdits) add(p piece, through ids.Position) {
 	for _, r := range p {
 		editSet, size := s.editSets[r.Assignment], r.bytes()
+		if editSet.Stamp = max(editSet.Stamp, r.Stamp); len(r.Blocks) == 0 {
+			continue
+		}
 		if len(editSet.runs) == 0 {
 			editSet.since = through
 		}

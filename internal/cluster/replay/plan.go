@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/storage/wal"
 )
@@ -31,6 +32,22 @@ type Assignment struct {
 func (p *Plan) Valid(worker int) bool {
 	outOfRange := func(worker int) bool { return worker < 0 || worker >= len(p.Workers) }
 	return !outOfRange(worker) && !slices.ContainsFunc(p.Assignments, func(a Assignment) bool { return outOfRange(a.WorkerIndex) })
+}
+
+// shortBytes of a log are about half a second of one core, for all its workers together.
+const shortBytes = 16 << 20
+
+// Pacer returns the scheduler that is to pace the plan's work, which is none for a short log. On full cores each turn given away
+// goes mostly to the retries of those who wait for these very tablets, and so costs many times what it spares.
+func (p *Plan) Pacer(s *workclass.Scheduler) *workclass.Scheduler {
+	var bytes int64
+	for _, segment := range p.Segments {
+		bytes += segment.Bytes
+	}
+	if bytes <= shortBytes {
+		return nil
+	}
+	return s
 }
 
 // cutter returns the worker who cuts a segment. Each plan begins with another, or

@@ -3,7 +3,9 @@ package replay
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -13,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/model/block/blocktest"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/stream"
 )
 
 const now = 1_800_000_000_000_000
@@ -49,8 +52,64 @@ func TestGoldenRecord(t *testing.T) {
 			t.Errorf("its first %d bytes gave %v", n, err)
 		}
 	}
-	if _, err := Parse(append([]byte{format + 1}, stored[1:]...)); !errs.Is(err, errs.Corrupt) {
+	if _, err := Parse(append([]byte{formatStreamed + 1}, stored[1:]...)); !errs.Is(err, errs.Corrupt) {
 		t.Errorf("a later format gave %v", err)
+	}
+}
+
+var mark = stream.Mark{Version: 200, Stream: 41, Stamp: now + 300, Batch: now}
+
+func streamed(table ids.Table, rows string) []byte {
+	r, _ := Parse(record(table, rows))
+	r.Mark = mark
+	return append(r.AppendHeader(nil), r.Cells...)
+}
+
+func drop(table ids.Table, rows keys.Range) []byte {
+	return (&Record{Table: table, Mark: mark, Dropped: &rows}).AppendHeader(nil)
+}
+
+func TestGoldenStreamedRecords(t *testing.T) {
+	stored := testkit.Golden(t, "testdata/record-streamed-3", streamed(300, "bab"))
+	r, err := Parse(stored)
+	if err != nil || r.Table != 300 || r.Mark != mark || r.Dropped != nil || rowsOf(t, r) != "bab" {
+		t.Fatalf("read %+v, %v", r, err)
+	}
+	for n := range len(stored) - len(r.Cells) {
+		if _, err := Parse(stored[:n]); !errs.Is(err, errs.Corrupt) {
+			t.Errorf("its first %d bytes gave %v", n, err)
+		}
+	}
+	r, err = Parse(testkit.Golden(t, "testdata/record-drop-3", drop(300, span("b", "d"))))
+	if err != nil || r.Table != 300 || r.Mark != mark || r.Cells != nil || !r.Dropped.Equal(span("b", "d")) {
+		t.Fatalf("read %+v, %v", r, err)
+	}
+}
+
+func TestStreamedRecordsWithoutAVersionAreStillRead(t *testing.T) {
+	unversioned := mark
+	unversioned.Version = 0
+	for _, name := range []string{"testdata/record-streamed", "testdata/record-drop"} {
+		stored, err := os.ReadFile(name)
+		testkit.Check(t, err)
+		r, err := Parse(stored)
+		if err != nil || r.Table != 300 || r.Mark != unversioned || r.Dropped != nil && !r.Dropped.Equal(span("b", "d")) || r.Dropped == nil && rowsOf(t, r) != "bab" {
+			t.Errorf("%s: read %+v, %v", name, r, err)
+		}
+	}
+}
+
+func TestAReplayGivesEachTabletTheStampsOfItsWritesAndDrops(t *testing.T) {
+	ls := newSplitter(plan, everyWorker)
+	for i, stored := range [][]byte{streamed(5, "b"), drop(5, span("e", "f"))} {
+		testkit.Check(t, ls.add(ids.Position(i+1), stored))
+	}
+	ls.sort()
+	edits := recoveredEdits{editSets: map[int]*EditSet{0: {}, 1: {}, 2: {}}}
+	edits.add(slices.Concat(ls.pieces...), 2)
+	written, dropped := edits.editSets[2], edits.editSets[1]
+	if written.Stamp != mark.Stamp || len(written.Layers()) != 1 || dropped.Stamp != mark.Stamp || len(dropped.Layers()) != 0 {
+		t.Errorf("the tablet that was written has %+v, and that of the drop %+v", written, dropped)
 	}
 }
 
@@ -110,6 +169,8 @@ func TestADamagedRecordIsNeverPassedOver(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	f.Add(record(5, "bdm"))
+	f.Add(streamed(5, "bdm"))
+	f.Add(drop(5, span("c", "")))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if ls := newSplitter(plan, everyWorker); ls.add(9, data) == nil {
 			ls.sort()

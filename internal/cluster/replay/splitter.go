@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/lsm/cellsort"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/stream"
 )
 
 const (
@@ -35,7 +36,8 @@ func (p *Plan) sortBytes() int64 {
 type run struct {
 	_          struct{} `cbor:",toarray"`
 	Assignment int
-	Clock      int64 // No timestamp that the dead server chose for a cell is later.
+	Clock      int64        // No timestamp that the dead server chose for a cell is later.
+	Stamp      stream.Stamp // No record for the tablet has a later one. A run with no blocks is there only for this.
 	Blocks     [][]byte
 }
 
@@ -78,6 +80,7 @@ type table struct {
 	flushed     ids.Position     // No assignment has a later record in its files.
 	cells       *cellsort.Sorter // Nil while it has none.
 	clock       int64            // The latest time of a record, of those up to logSplitter.now.
+	stamp       stream.Stamp     // The latest of any record.
 }
 
 const everyWorker = -1
@@ -121,6 +124,10 @@ func (ls *logSplitter) add(pos ids.Position, stored []byte) error {
 	if err != nil || t == nil {
 		return err
 	}
+	if t.stamp = max(t.stamp, record.Stamp); record.Dropped != nil {
+		ls.passStamp(t, *record.Dropped)
+		return nil
+	}
 	if err := ls.in.Decode(record.Cells); err != nil {
 		return err
 	}
@@ -146,6 +153,15 @@ func (ls *logSplitter) add(pos ids.Position, stored []byte) error {
 	ls.held += t.cells.Bytes()
 	ls.raiseClocks(t, record.Now)
 	return nil
+}
+
+// passStamp gives the stamp of a drop to the tablets that had its rows. Their files already lack those.
+func (ls *logSplitter) passStamp(t *table, dropped keys.Range) {
+	for _, i := range t.assignments {
+		if a := &ls.plan.Assignments[i]; a.Range.Overlaps(dropped) {
+			ls.pieces[a.WorkerIndex] = append(ls.pieces[a.WorkerIndex], run{Assignment: i, Stamp: t.stamp})
+		}
+	}
 }
 
 // raiseClocks gives a record's time to the tablets that it wrote. A time that has passed
@@ -212,7 +228,7 @@ func (ls *logSplitter) shed() {
 func (ls *logSplitter) sortTable(t *table) {
 	t.cells.Sort()
 	for _, i := range t.assignments {
-		r := run{Assignment: i, Clock: max(t.clock, ls.clocks[i])}
+		r := run{Assignment: i, Clock: max(t.clock, ls.clocks[i]), Stamp: t.stamp}
 		a := &ls.plan.Assignments[i]
 		t.cells.Blocks(a.Range, blockBytes, &ls.out, func(sorted *block.Block) {
 			ls.encoded = sorted.Encode(ls.encoded[:0], block.Fast)

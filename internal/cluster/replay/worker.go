@@ -125,7 +125,7 @@ func (w *Worker) cut(ctx context.Context, plan *Plan, segment, worker int) ([]pi
 	}
 	defer turns.Release(cores)
 	ls := newSplitter(plan, worker)
-	ls.now, ls.spare, ls.task = w.Now(), w.takeSorter(), w.Scheduler.BeginAwaited(ctx)
+	ls.now, ls.spare, ls.task = w.Now(), w.takeSorter(), plan.Pacer(w.Scheduler).BeginAwaited(ctx)
 	add := func(pos ids.Position, stored []byte) error { return w.feed(ctx, ls, pos, stored) }
 	if err := w.Read(ctx, plan.Segments[segment], add); err != nil {
 		return nil, fmt.Errorf("replaying %s: %w", what, err)

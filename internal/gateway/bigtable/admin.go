@@ -175,8 +175,8 @@ func (s *adminServer) DropRowRange(ctx context.Context, req *adminpb.DropRowRang
 	return &emptypb.Empty{}, c.DropRows(ctx, path.ID, *rows)
 }
 
-// tokenOf only has to tell tables apart. Every read sees every write that was
-// acknowledged before it, so a table is always consistent.
+// tokenOf is for a table that neither is nor can have a replica. It only has to tell tables apart,
+// since every read sees every write that was acknowledged before it.
 func tokenOf(t *schema.Table) string { return fmt.Sprintf("table-%d", uint64(t.ID)) }
 
 func (s *adminServer) GenerateConsistencyToken(
@@ -186,7 +186,14 @@ func (s *adminServer) GenerateConsistencyToken(
 	if err != nil {
 		return nil, err
 	}
-	return &adminpb.GenerateConsistencyTokenResponse{ConsistencyToken: tokenOf(t)}, nil
+	if t.Stream == 0 && t.Replica == nil {
+		return &adminpb.GenerateConsistencyTokenResponse{ConsistencyToken: tokenOf(t)}, nil
+	}
+	reply, err := client.AskLeader(ctx, s.client, wire.Consistency, &wire.ConsistencyRequest{Name: t.Name, ID: t.ID})
+	if err != nil {
+		return nil, err
+	}
+	return &adminpb.GenerateConsistencyTokenResponse{ConsistencyToken: reply.Token}, nil
 }
 
 func (s *adminServer) CheckConsistency(
@@ -199,8 +206,15 @@ func (s *adminServer) CheckConsistency(
 	if err != nil {
 		return nil, err
 	}
-	if req.ConsistencyToken != tokenOf(t) {
+	if req.ConsistencyToken == tokenOf(t) && t.Replica == nil {
+		return &adminpb.CheckConsistencyResponse{Consistent: true}, nil
+	}
+	if !strings.HasPrefix(req.ConsistencyToken, wire.SiteTokenPrefix) {
 		return nil, errs.New(errs.Invalid, "the token %.64q was not generated for table %q", req.ConsistencyToken, t.Name)
 	}
-	return &adminpb.CheckConsistencyResponse{Consistent: true}, nil
+	reply, err := client.AskLeader(ctx, s.client, wire.Consistency, &wire.ConsistencyRequest{Name: t.Name, ID: t.ID, Token: req.ConsistencyToken})
+	if err != nil {
+		return nil, err
+	}
+	return &adminpb.CheckConsistencyResponse{Consistent: reply.Consistent}, nil
 }

@@ -11,6 +11,7 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/base/errs"
@@ -18,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/gateway/bigtable/admission"
 	"github.com/terntables/tern/internal/gateway/bigtable/rowcodec"
 	"github.com/terntables/tern/internal/gateway/bigtable/translate"
+	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
 )
@@ -60,6 +62,7 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	if err != nil {
 		return err
 	}
+	q.For = admission.HostOf(ctx)
 	w := s.pool.Writer(stream.SendMsg, maxRowBytesFor(ctx))
 	defer s.pool.PutWriter(w)
 	w.Charge(charge.Of(ctx))
@@ -69,18 +72,42 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
 		w.ReportProgress(q.Ranges, q.Reverse)
 	}
-	seen, err := inInstance(s.client, table.Instance).Table(table.ID).Read(ctx, q, answer{w, ctx})
-	if err != nil || req.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
+	from := inInstance(s.client, table.Instance).Table(table.ID)
+	seen, err := from.Read(ctx, q, answer{w, ctx})
+	if err != nil {
 		return err
+	}
+	if req.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
+		if len(req.Rows.GetRowKeys()) == 1 && len(req.Rows.RowRanges) == 0 {
+			admission.Got(ctx, table.Instance, from.Question(&q))
+		}
+		return nil
 	}
 	rows, cells := w.Returned()
 	return stream.Send(&bigtablepb.ReadRowsResponse{RequestStats: translate.FromStats(seen, rows, cells, time.Since(start))})
 }
 
+// fewCells are encoded sooner than a core could be asked for.
+const fewCells = 256
+
 // answer is a Writer whose last rows share a write with the call's status.
 type answer struct {
 	*rowcodec.Writer
 	ctx context.Context
+}
+
+func (a answer) Cells(s block.Span) error {
+	if s.To-s.From < fewCells {
+		return a.Writer.Cells(s)
+	}
+	return admission.Working(a.ctx, func() error { return a.Writer.Cells(s) })
+}
+
+func (a answer) Rows(g *block.Grid, from, to int, lastKey []byte) error {
+	if (to-from)*len(g.Columns) < fewCells {
+		return a.Writer.Rows(g, from, to, lastKey)
+	}
+	return admission.Working(a.ctx, func() error { return a.Writer.Rows(g, from, to, lastKey) })
 }
 
 func (a answer) Whole(rest *keys.Range) error {
@@ -175,8 +202,17 @@ func (s *dataServer) mutateRows(stream grpc.ServerStream) error {
 	if err := s.checkTable(stream.Context(), table, written); err != nil {
 		return err
 	}
+	if factor := admission.Advice(stream.Context()); factor != 0 && takesRateLimits(stream.Context()) {
+		req.RateLimit = &bigtablepb.RateLimitInfo{Period: durationpb.New(time.Second), Factor: factor}
+	}
 	admission.Ending(stream.Context())
 	return req.SendResults(written, stream.SendMsg)
+}
+
+// takesRateLimits reports whether the caller has asked to be told how to change its rate.
+func takesRateLimits(ctx context.Context) bool {
+	features := featuresOf(ctx)
+	return features.MutateRowsRateLimit || features.MutateRowsRateLimit2
 }
 
 // checkTable tells a table that is missing or closed to the caller, which fails a

@@ -3,7 +3,9 @@ package bigtable
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -32,7 +34,7 @@ func TestData(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *user, *google.Table){
 		"row-sets": testRowSets, "timestamps": testTimestamps, "entries": testEntries, "many-failures": testManyFailures,
 		"conditional": testConditional, "modify": testModify, "filters": testFilters, "statistics": testStatistics,
-		"progress": testProgress, "samples": testSamples, "long-scan": testLongScan,
+		"progress": testProgress, "samples": testSamples, "long-scan": testLongScan, "regular-rows": testRegularRows,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, u, u.create(t, name, "c", "e")) })
 	}
@@ -79,6 +81,58 @@ func testLongScan(t *testing.T, _ *user, table *google.Table) {
 		return true
 	}))
 	testkit.Equal(t, "cells", got, rows*cells)
+}
+
+// testRegularRows reads stored blocks whose rows have the same columns, with late rows, changes and deletes in other layers.
+func testRegularRows(t *testing.T, u *user, table *google.Table) {
+	const rows = 1500
+	r, model := testkit.Rand(t), map[string]map[string]string{}
+	key := func(n int) string { return fmt.Sprint("d#", 10_000+n) }
+	for layer, oneIn := range []int{1, 3, 40, 40} {
+		var written []string
+		var mutations []*google.Mutation
+		for n := range rows {
+			if r.IntN(oneIn) > 0 || layer < 2 && (n%7 == 0) != (layer == 1) {
+				continue
+			}
+			m, columns := google.NewMutation(), []string{"f:b", "f:d", "g:b"}
+			if layer >= 2 {
+				columns = []string{"f:a", "f:c", "f:d", "g:b", "g:c", ""}[r.IntN(6):][:1]
+			}
+			for _, column := range columns {
+				if column == "" {
+					m.DeleteRow()
+					delete(model, key(n))
+					continue
+				} else if model[key(n)] == nil {
+					model[key(n)] = map[string]string{}
+				}
+				value := fmt.Sprintf(`{"n":%d,"at":%.2f}`, n, r.NormFloat64()*100)
+				m.Set(column[:1], column[2:], google.Timestamp(n*1000), []byte(value))
+				model[key(n)][column] = fmt.Sprintf("%s@%d=%s", column, n, value)
+			}
+			written, mutations = append(written, key(n)), append(mutations, m)
+		}
+		testkit.Check(t, errors.Join(must(table.ApplyBulk(t.Context(), written, mutations))(t)...))
+		testkit.Check(t, u.native.Flush(t.Context(), "regular-rows"))
+		for range 8 {
+			from, limit := r.IntN(rows/2), 1+r.IntN(rows*2)
+			to := from + 1 + r.IntN(rows)
+			var got, want []string
+			for n := from; n < to && len(want) < limit; n++ {
+				if cells := model[key(n)]; cells != nil {
+					want = append(want, fmt.Sprint(key(n), slices.Sorted(maps.Values(cells))))
+				}
+			}
+			testkit.Check(t, table.ReadRows(t.Context(), google.NewRange(key(from), key(to)), func(row google.Row) bool {
+				got = append(got, fmt.Sprint(row.Key(), cellsOf(row)))
+				return true
+			}, google.LimitRows(int64(limit))))
+			if !slices.Equal(got, want) {
+				t.Fatalf("with %d layers, rows %d to %d with a limit of %d differ: got %d, want %d", layer+1, from, to, limit, len(got), len(want))
+			}
+		}
+	}
 }
 
 func testTimestamps(t *testing.T, u *user, table *google.Table) {

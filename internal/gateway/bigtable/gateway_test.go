@@ -24,6 +24,8 @@ import (
 
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable/admission"
+	"github.com/terntables/tern/internal/gateway/intake"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
 )
@@ -83,14 +85,17 @@ func dial(t testing.TB, addr string, options ...grpc.DialOption) *user {
 }
 
 // serve starts a gateway to the cluster at seeds.
-func serve(t testing.TB, seeds []string) *user {
+func serve(t testing.TB, seeds []string) *user { return serveOn(t, seeds, nil) }
+
+// serveOn is serve for the gateway of a server.
+func serveOn(t testing.TB, seeds []string, host admission.Host) *user {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	pool := rpc.NewPool(rpc.TCP{})
 	native := client.New(pool, seeds)
 	ctx, stop := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() {
-		ended <- Serve(ctx, l, native, slog.New(slog.DiscardHandler), metrics.NewCalls(nil, "gateway"))
+		ended <- ServeTLS(ctx, l, nil, Always(native), host, intake.New(nil), slog.New(slog.DiscardHandler), metrics.NewCalls(nil, "gateway"))
 	}()
 	t.Cleanup(func() {
 		stop()

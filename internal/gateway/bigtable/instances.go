@@ -29,7 +29,7 @@ type instanceServer struct {
 	host   admission.Host // May be nil.
 }
 
-// namer is a Host that has an admission.Instances.
+// namer is a Host that has an instances.Taken.
 type namer interface {
 	Names() (own string, others wire.Instances)
 }

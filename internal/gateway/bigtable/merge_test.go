@@ -320,3 +320,39 @@ func TestCallersWhoAwaitEachAnswerDoNotWaitForTheBeat(t *testing.T) {
 		}
 	})
 }
+
+// distantConn takes longer to answer a ping than the connections of a round wait for each other at first.
+type distantConn struct{ net.Conn }
+
+func (c distantConn) Write(p []byte) (int, error) {
+	if bytes.Contains(p, []byte{0, 0, 8, byte(http2.FramePing), byte(http2.FlagPingAck), 0, 0, 0, 0}) {
+		time.Sleep(2500 * time.Microsecond)
+	}
+	return c.Conn.Write(p)
+}
+
+func TestDistantConnectionsShareWritesToo(t *testing.T) {
+	const connections, beat, beats, each = 32, 3 * time.Millisecond, 30, 32
+	synctest.Test(t, func(t *testing.T) {
+		cluster := wiretest.Start(t)
+		dial := dialInMemory(t, cluster)
+		var gateways []pb.BigtableClient
+		for i := range connections {
+			gateways = append(gateways, dial(func(c net.Conn) net.Conn { return distantConn{c} }))
+			testkit.Check(t, putSingle(t.Context(), gateways[i], wiretest.Table, "row-first", "", false))
+		}
+		synctest.Wait()
+		began := time.Now()
+		cluster.Applied = func(string) error { time.Sleep(beat - time.Since(began)%beat); return nil }
+		together(beats*each, func(i int) {
+			time.Sleep(time.Duration(i) * beat / each)
+			if err := putSingle(t.Context(), gateways[i%connections], wiretest.Table, fmt.Sprint("row-", i), "v", false); err != nil {
+				t.Errorf("write %d: %v", i, err)
+			}
+		})
+		if calls := cluster.Calls(string(wire.Write), wiretest.Servers[:]...); calls > 100 { // With a round for each connection they took 126.
+			t.Errorf("they took %d calls", calls)
+		}
+		time.Sleep(time.Minute)
+	})
+}

@@ -100,7 +100,7 @@ func TestBugPushbackIsNotWaitedOut(t *testing.T) {
 			return nil
 		}
 		once := errs.New(errs.Busy, "the tablet is being written faster than its files can be merged: slow down")
-		once.RetryAfter = 100 * time.Millisecond
+		once.RetryAfter, once.Tell = 100*time.Millisecond, true
 		return once
 	}
 	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)

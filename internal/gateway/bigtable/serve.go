@@ -3,7 +3,7 @@
 //
 // The handlers are in data.go, admin.go and backups.go, and do little but call the client.
 // Package grpcconn speaks gRPC, admission lets a call in, translate says what its request means, and
-// rowcodec codes the messages that hold many rows.
+// rowcodec codes the messages that hold many rows. Admission asks stranger, instances and pulse, and the intake that it shares with HTTP.
 package bigtable
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable/admission"
 	"github.com/terntables/tern/internal/gateway/bigtable/rowcodec"
+	"github.com/terntables/tern/internal/gateway/intake"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
 
@@ -33,7 +34,7 @@ const drainTime = 2 * time.Second
 // Serve answers on l, under any project and instance name, until ctx ends. It
 // then gives the calls under way a moment to finish, closes l and returns nil.
 func Serve(ctx context.Context, l net.Listener, c *client.Client, log *slog.Logger, timed *metrics.Calls) error {
-	return ServeTLS(ctx, l, nil, Always(c), nil, log, timed)
+	return ServeTLS(ctx, l, nil, Always(c), nil, intake.New(nil), log, timed)
 }
 
 // Always has one client act for all callers.
@@ -43,10 +44,11 @@ func Always(c *client.Client) admission.ClientFor {
 
 // ServeTLS is Serve for callers who present tokens, and for the gateway of a server. A nil config means no TLS, and a nil host no server.
 func ServeTLS(
-	ctx context.Context, l net.Listener, config *tls.Config, clientFor admission.ClientFor, host admission.Host, log *slog.Logger, timed *metrics.Calls,
+	ctx context.Context, l net.Listener, config *tls.Config, clientFor admission.ClientFor, host admission.Host, in *intake.Intake,
+	log *slog.Logger, timed *metrics.Calls,
 ) error {
 	s := admission.NewServer(config, clientFor, timed)
-	s.Host = host
+	s.Host, s.Intake = host, in
 	pool, slow := new(rowcodec.Pool), new(slowServers)
 	s.RegisterService(dataService(), admission.PerCaller(func(c *client.Client) any { return &dataServer{client: c, pool: pool, slow: slow} }))
 	s.MergeCalls((&merger{host, pool, slow}).merge, bigtablepb.Bigtable_MutateRow_FullMethodName, bigtablepb.Bigtable_MutateRows_FullMethodName)

@@ -18,7 +18,7 @@ import (
 var errSlowServer = errs.New(errs.Busy, "not sent: the server of a row keeps writes waiting, and the gateway has no room for the write to wait")
 
 // write returns nil, or one slot for each entry of b.
-func (s *dataServer) write(ctx context.Context, path translate.TablePath, b *rowcodec.Batch) []error {
+func (s *dataServer) write(ctx context.Context, path translate.TablePath, b *rowcodec.Batch) (failures []error) {
 	if b.Len() == 0 {
 		return nil
 	}
@@ -40,16 +40,21 @@ func (s *dataServer) write(ctx context.Context, path translate.TablePath, b *row
 		}
 		return found
 	}
+	defer func() {
+		if failures != nil {
+			admission.FailedInPart(ctx)
+		}
+	}()
 	if s.slow.any() && admission.Crowds(ctx) && s.slow.among(owners(nil)) {
 		return slices.Repeat([]error{errSlowServer}, b.Len())
 	}
-	ctx, cancel, err := admission.WriteContext(ctx, b.Idempotent())
+	writing, cancel, err := admission.WriteContext(ctx, b.Idempotent())
 	if err != nil {
 		return slices.Repeat([]error{err}, b.Len())
 	}
 	defer cancel()
-	failures := table.WriteWith(ctx, cells, entries, client.WriteOptions{Forwarded: true, Patient: true})
-	if failures != nil && admission.MadeWay(ctx) {
+	failures = table.WriteWith(writing, cells, entries, client.WriteOptions{Forwarded: true, Patient: true})
+	if failures != nil && admission.MadeWay(writing) {
 		s.slow.add(owners(failures))
 	}
 	return failures

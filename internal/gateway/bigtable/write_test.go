@@ -56,7 +56,7 @@ func putOf(row string, size int) *pb.MutateRowRequest {
 
 func slowDown() error {
 	busy := errs.New(errs.Busy, "slow down")
-	busy.RetryAfter = 100 * time.Millisecond
+	busy.RetryAfter, busy.Tell = 100*time.Millisecond, true
 	return busy
 }
 

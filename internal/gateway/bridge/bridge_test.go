@@ -41,7 +41,10 @@ func TestAFilterNamesTheLevelsOfTheTopicsThatItMatches(t *testing.T) {
 type endless struct {
 	messages        []Message
 	received, acked atomic.Int64
+	confirm         func(context.Context) error
 }
+
+func (e *endless) Confirm(ctx context.Context) error { return e.confirm(ctx) }
 
 func (e *endless) Receive(context.Context) (Batch, error) {
 	e.received.Add(1)
@@ -57,10 +60,11 @@ func TestABridgeThatCannotWriteStopsReceivingAndAcknowledgesNothing(t *testing.T
 			from := &endless{messages: []Message{{Value: []byte(strings.Repeat("x", size))}}}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			testkit.Check(t, b.pump(ctx, from, func(ctx context.Context, _ round) error { // It finds no cluster.
+			from.confirm = func(ctx context.Context) error { // It finds no cluster.
 				<-ctx.Done()
 				return ctx.Err()
-			}))
+			}
+			testkit.Check(t, b.pump(ctx, from))
 			if most := min(heldBytes/size, heldBatches) + 2; from.received.Load() > int64(most) || from.acked.Load() > 0 {
 				t.Errorf("it took %d batches of %d bytes, and acknowledged %d", from.received.Load(), size, from.acked.Load())
 			}
@@ -91,12 +95,12 @@ func TestBugABridgeDecodesOnlyABoundedPartOfWhatItHolds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := &Bridge{Options: Options{Mapping: m, Log: slog.New(slog.DiscardHandler)}}
 		enough, heap := errors.New("enough"), new(runtime.MemStats)
-		err := b.pump(t.Context(), &endless{messages: slices.Repeat([]Message{wide}, BatchMessages)}, func(context.Context, round) error {
+		err := b.pump(t.Context(), &endless{messages: slices.Repeat([]Message{wide}, BatchMessages), confirm: func(context.Context) error {
 			synctest.Wait()
 			runtime.GC()
 			runtime.ReadMemStats(heap)
 			return enough
-		})
+		}})
 		if !errors.Is(err, enough) || heap.HeapAlloc > 5*heldBytes {
 			t.Errorf("a full bridge takes %d MiB, and ends with: %v", heap.HeapAlloc>>20, err)
 		}

@@ -61,7 +61,7 @@ func TestBugABridgeThatIsStoppedAtOnceSkipsTheCheckOfCase(t *testing.T) {
 	stop()
 	decoded := make(chan *flight, 1)
 	decoded <- b.decode(arrival{Batch: Batch{Messages: []Message{{Value: []byte(`{"id":"k","time":"9s","Speed":1}`)}}, Ack: func() {}}})
-	err = b.settle(t.Context(), decoded, func(context.Context, round) error { return errors.New("it is written") })
+	err = (&writer{Bridge: b, decoded: decoded, from: &endless{confirm: func(context.Context) error { return errors.New("it is written") }}}).run(t.Context())
 	if !errors.Is(err, errStopped) {
 		t.Errorf("a message that was not compared: %v", err)
 	}

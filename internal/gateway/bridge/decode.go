@@ -9,6 +9,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -44,15 +45,21 @@ var (
 type flight struct {
 	arrival
 	*rows
-	bytes int // That the rows take.
+	bytes     int          // That the rows take.
+	unwritten atomic.Int32 // The rows that the lanes have, or are about to be given.
+
+	// These are zero until it has shrunk: its bytes, what unwritten was then, and how many written messages it no longer has.
+	kept, keptUnwritten, gone int
 }
 
 // rows is what a flight's messages are mapped to.
 type rows struct {
 	// Each has a slot for each message.
-	rows []mapping.Row // With no key, if the message cannot be mapped.
-	why  []error       // The message is bad.
-	done []bool        // The message may be an old one, so the MQTT session settles it and the round does not.
+	rows    []mapping.Row // With no key, if the message cannot be mapped.
+	why     []error       // The message is bad.
+	done    []bool        // The message may be an old one, so the MQTT session settles it and the round does not.
+	written []bool        // Its row is durable, or has been refused as invalid.
+	numbers []int         // In its lane.
 
 	byLane  [lanes][]int32
 	newest  tern.Timestamp
@@ -154,7 +161,7 @@ func (b *Bridge) decode(a arrival) *flight {
 		}
 		r.columns = append(r.columns, row.Columns...)
 		row.Columns, r.newest = r.columns[len(r.columns)-len(row.Columns):], max(r.newest, row.Timestamp)
-		lane := &r.byLane[maphash.Bytes(hashSeed, row.Key)%lanes]
+		lane := &r.byLane[laneOf(row.Key)]
 		*lane = append(*lane, int32(i))
 		size += len(row.Key)
 		for _, c := range row.Columns {
@@ -168,10 +175,12 @@ func (b *Bridge) decode(a arrival) *flight {
 		r.rows, r.why = append(r.rows, row), append(r.why, err)
 	}
 	r.done = append(r.done[:0], make([]bool, len(r.rows))...)
+	r.written, r.numbers = append(r.written[:0], r.done...), append(r.numbers[:0], make([]int, len(r.rows))...)
 	if len(r.rows) < len(a.Messages) {
 		a.Batch = Batch{Messages: a.Messages[:len(r.rows)], Starts: a.Starts, Ack: func() {}}
+		a.rooms = nil
 	}
-	return &flight{a, r, size}
+	return &flight{arrival: a, rows: r, bytes: size}
 }
 
 func (d *decoder) rowOf(m *Message, topics []Topic) (_ mapping.Row, err error) {

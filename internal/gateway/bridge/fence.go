@@ -30,14 +30,29 @@ func (t *Tenure) End() { t.ended.Store(true) }
 
 func (t *Tenure) hasEnded() bool { return t != nil && t.ended.Load() }
 
-// fences is what a bridge keeps from one round's fence to the next. The zero value is ready.
+// fences is what a bridge keeps from one fence to the next. The zero value is ready.
 type fences struct {
 	sender    uint64
 	confirmed time.Time // When a call of Confirm began that has succeeded.
 }
 
-// run calls write with a context whose writes undo none of a successor's. It ends that context if the round has to be given up, and returns why.
-func (fs *fences) run(ctx context.Context, from Subscription, r round, write func(context.Context) error) error {
+// fence is that of one stint.
+type fence struct {
+	giveUp  context.CancelCauseFunc
+	tenures sync.Map // Of all that it has been given to write, as keys.
+}
+
+// cover must be called before any of a round is written behind the fence. From then on the fence gives up
+// once it finds that one of the round's tenures has ended. Only afterwards are those left that have ended already.
+func (f *fence) cover(r round) {
+	for _, t := range r.tenures() {
+		f.tenures.LoadOrStore(t, nil)
+	}
+	r.leaveEnded()
+}
+
+// run calls write with a context whose writes undo none of a successor's. It ends that context if the stint has to be given up, and returns why.
+func (fs *fences) run(ctx context.Context, from Subscription, write func(context.Context, *fence) error) error {
 	if now := time.Now(); now.Sub(fs.confirmed) >= confirmEvery {
 		if err := from.Confirm(ctx); err != nil {
 			return err
@@ -47,14 +62,13 @@ func (fs *fences) run(ctx context.Context, from Subscription, r round, write fun
 	if fs.sender == 0 {
 		fs.sender = rand.Uint64() | 1
 	}
-	r.leaveEnded()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	tenures := r.tenures()
+	f := &fence{giveUp: giveUp}
 	questions := sharedCall{call: func() error {
 		err := from.Confirm(ctx)
-		for t := range tenures {
-			if err == nil && t.hasEnded() {
+		for t := range f.tenures.Range {
+			if err == nil && t.(*Tenure).hasEnded() {
 				err = ErrAgain
 			}
 		}
@@ -68,7 +82,7 @@ func (fs *fences) run(ctx context.Context, from Subscription, r round, write fun
 			return errs.New(errs.Busy, "not sent, because the bridge may have been replaced: %w", err)
 		}
 		return nil
-	}}))
+	}}), f)
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -54,7 +54,7 @@ func (l *lag) behind() time.Duration {
 }
 
 func (b *Bridge) count(f *flight) {
-	var written int64
+	written := int64(f.gone)
 	for _, why := range f.why {
 		switch {
 		case why == nil:

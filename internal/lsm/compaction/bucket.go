@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/lsm/tablet"
 )
 
@@ -140,4 +141,20 @@ func (w windows) unsettled(horizon, now int64) []int {
 		}
 	}
 	return unsettled
+}
+
+// HeldBack returns the bytes of a tiered tablet that are old enough for the bucket, and stay out of it for times in the future.
+func HeldBack(c tablet.Contents, now int64) (bytes int64) {
+	cutoff := now - c.TierAfter
+	for i := range c.Slices {
+		s := &c.Slices[i]
+		if !c.Tiered() || s.InBucket() || s.Suffix == nil {
+			continue
+		}
+		stampedAhead := s.MaxTimestamp > now+clock.MaxOffset.Microseconds() && min(s.MedianTimestamp, s.Written) < cutoff
+		if stampedAhead || skippedSince(c.Slices, i, cutoff) && surroundsRecentKeys(c.Slices, i, cutoff) {
+			bytes += s.Bytes
+		}
+	}
+	return bytes
 }

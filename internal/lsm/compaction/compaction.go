@@ -12,9 +12,11 @@ package compaction
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 const (
@@ -87,11 +89,26 @@ func rewriteFuture(c tablet.Contents, horizon int64) (Plan, bool) {
 
 // Everything returns the job that rewrites all the slices, and leaves nothing dead in them.
 func Everything(c tablet.Contents, horizon int64) tablet.Job {
-	job := tablet.Job{To: len(c.Slices), Thorough: true}
+	job, _ := Overlapping(c, keys.Set{{}}, horizon)
+	return job
+}
+
+// Overlapping returns the job that leaves nothing dead among some rows, if any slice has their keys.
+// It takes the slices from the first of those to the last.
+func Overlapping(c tablet.Contents, rows keys.Set, horizon int64) (tablet.Job, bool) {
+	found := indexesWhere(c.Slices, func(s *tablet.Slice) bool { return rows.Overlaps(s.Range) })
+	if len(found) == 0 {
+		return tablet.Job{}, false
+	}
+	job := tablet.Job{From: found[0], To: found[len(found)-1] + 1, Thorough: true}
+	// Only a job that starts at the oldest slice can leave out the deletes themselves, or retire a rule version.
+	if slices.ContainsFunc(job.Inputs(c.Slices), func(s tablet.Slice) bool { return s.Deletes > 0 || s.RuleVersion < c.RuleVersion }) {
+		job.From, job.To = 0, max(job.To, retired(c).to)
+	}
 	if w, ok := windowsOf(c); ok {
 		job = w.cut(job, horizon)
 	}
-	return job
+	return job, true
 }
 
 // candidates are the merges of consecutive members of a group.

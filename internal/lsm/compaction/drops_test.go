@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/lsm/sstable"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/model/block"
@@ -12,7 +13,7 @@ import (
 )
 
 func (f *fleet) drop(r keys.Range) {
-	f.data.Install(f.data.Contents().WithDropTime(r, f.now).Without(r), nil)
+	f.data.Install(f.data.Contents().WithDropTime(keys.Set{r}, f.now).Without(r), nil)
 }
 
 // sectionsWith reads the tablet's sections whole, and counts those that have a row of the range.
@@ -100,7 +101,7 @@ func TestAnOldFileIsOverdueIfAnyOfItsRowsIsInNoSlice(t *testing.T) {
 		"whole, and shared":     {[]tablet.Contents{section(0), section(1), section(0), left, middle, right}, 4 * week, false},
 		"but it is young":       {[]tablet.Contents{section(0)}, 3 * week, false},
 		"but it will expire":    {[]tablet.Contents{windowed}, 4 * week, false},
-		"but it is due anyway":  {[]tablet.Contents{section(0).WithDropTime(span(1, 2), week)}, 4 * week, false},
+		"but it is due anyway":  {[]tablet.Contents{section(0).WithDropTime(keys.Set{span(1, 2)}, week)}, 4 * week, false},
 		"the first part left":   {[]tablet.Contents{section(0), middle, right}, 4 * week, true},
 		"the middle part left":  {[]tablet.Contents{section(0), left, right}, 4 * week, true},
 		"the last part is gone": {[]tablet.Contents{section(0), left, middle}, 4 * week, true},
@@ -113,4 +114,21 @@ func TestAnOldFileIsOverdueIfAnyOfItsRowsIsInNoSlice(t *testing.T) {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
+}
+
+func TestACompactionOfSomeRowsTakesOnlyTheSlicesThatItMust(t *testing.T) {
+	t.Parallel()
+	c := tablet.Contents{Slices: []tablet.Slice{{Range: span(0, 2)}, {Range: span(2, 4)}, {Range: span(4, 6)}, {Range: span(6, 8)}}}
+	inputs := func(rows ...keys.Range) [2]int {
+		job, _ := Overlapping(c, rows, 0)
+		return [2]int{job.From, job.To}
+	}
+	testkit.Equal(t, "for no slice's rows", inputs(span(8, 9)), [2]int{})
+	testkit.Equal(t, "for one's", inputs(span(4, 5)), [2]int{2, 3})
+	testkit.Equal(t, "for two's", inputs(span(3, 4), span(5, 6)), [2]int{1, 3})
+	c.Slices[2].Deletes = 1
+	testkit.Equal(t, "for one with deletes", inputs(span(4, 5)), [2]int{0, 3})
+	c.RuleVersion, c.Retired, c.Slices[3].RuleVersion = 1, make([]tablet.RuleVersion, 1), 1
+	testkit.Equal(t, "for one of an earlier rule version", inputs(span(2, 3)), [2]int{0, 3})
+	testkit.Equal(t, "for one of the present", inputs(span(6, 7)), [2]int{3, 4})
 }

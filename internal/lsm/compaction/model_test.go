@@ -385,7 +385,7 @@ func (m *modelRun) drop() {
 	maps.DeleteFunc(m.rows, func(c column, _ []version) bool { return r.Contains([]byte(c.row)) })
 	for _, t := range m.tablets {
 		m.flush(t)
-		t.Install(t.Contents().WithDropTime(r, m.now).Without(r), nil)
+		t.Install(t.Contents().WithDropTime(keys.Set{r}, m.now).Without(r), nil)
 	}
 }
 

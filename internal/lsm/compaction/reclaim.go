@@ -33,8 +33,8 @@ const (
 	// maxRaisedRuleVersions is how many raises of an age the slices from before them may outlive unrewritten.
 	maxRaisedRuleVersions = 8
 
-	// Without windows, a slice is rewritten at most dropTimeout after it lost rows to a drop. So a tablet that has
-	// drops every day is rewritten 13 to 26 times a year. Each newer slice is due dropStagger sooner, down to half of that time.
+	// Without windows, a slice is rewritten at most dropTimeout after it lost rows to a drop. That is for the catalog: the master has
+	// other tables erased much sooner. Each newer slice is due dropStagger sooner, down to half of that time.
 	dropTimeout = 28 * 24 * time.Hour
 	dropStagger = 24 * time.Hour
 	dropScore   = 0.5

@@ -29,7 +29,7 @@ const (
 type Sparse struct {
 	File  ids.File
 	Live  float64 // The share that slices still have.
-	Purge bool    `cbor:",omitempty"` // It may hold what a person has had compacted away, so every tablet is to leave it now.
+	Purge bool    `cbor:",omitempty"` // It may hold rows that are being erased, so every tablet is to leave it now.
 }
 
 // IsSparse judges a file of some size, in which all slices together have live bytes.

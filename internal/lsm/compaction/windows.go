@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/terntables/tern/internal/lsm/tablet"
 )
 
@@ -18,6 +20,8 @@ const (
 	// the latest rows touches them all. They are left at maxRecent, so a flush makes it one more.
 	recentPerRetention = 312
 	maxRecent          = 7
+	// The tablets close a window within a quarter of that time after its end: six hours.
+	closingsPerRecent = 4
 	// maxWindowedSlices bounds the size of a catalog row. It allows two slices for each
 	// window, and those of the open one.
 	maxWindowedSlices = 140
@@ -57,6 +61,12 @@ type windows struct {
 	tablet.Contents
 	width, recentSpan int64 // In microseconds.
 	timeInKeys        bool  // Otherwise the rows are wide.
+}
+
+// Windowed reports whether a tablet's slices are left alone until they expire.
+func Windowed(c tablet.Contents) bool {
+	_, windowed := windowsOf(c)
+	return windowed
 }
 
 // windowsOf reports whether the policy applies: all cells expire by age, and
@@ -266,7 +276,7 @@ func (w windows) closeWindow(groups grouping, horizon int64) (tablet.Job, bool) 
 		closed := late.due(horizon)
 		switch window {
 		case groups.newest - 1:
-			closed = true
+			closed = max(horizon, w.latest()) >= groups.newest*w.width+w.closingDelay(&w.Slices[largest])
 		case groups.newest:
 			closed = horizon/w.width > window && horizon-written > w.width
 		}
@@ -277,6 +287,12 @@ func (w windows) closeWindow(groups grouping, horizon int64) (tablet.Job, bool) 
 		}
 	}
 	return tablet.Job{}, false
+}
+
+// closingDelay is how long after its end a window is closed, given its largest slice. It differs from tablet to tablet,
+// or all of a cluster would be at once.
+func (w windows) closingDelay(s *tablet.Slice) int64 {
+	return int64(xxhash.Sum64(s.Range.Start) % uint64(1+w.recentSpan/closingsPerRecent))
 }
 
 // splitBackfill cuts imported slices into windows, once the import has paused. The smaller their
@@ -346,15 +362,20 @@ func (w windows) cuts(job tablet.Job, horizon int64) []int64 {
 	return cuts
 }
 
-// recent returns the slices that a scan of the latest rows touches. The newest slice says
-// which rows those are, so that the answer holds for a fleet that is catching up.
-func (w windows) recent() []int {
-	var now int64
+// latest returns the time of the newest slice.
+func (w windows) latest() (now int64) {
 	for i := range w.Slices {
 		if s := &w.Slices[i]; hasPuts(s) {
 			now = middle(s)
 		}
 	}
+	return now
+}
+
+// recent returns the slices that a scan of the latest rows touches. The newest slice says
+// which rows those are, so that the answer holds for a fleet that is catching up.
+func (w windows) recent() []int {
+	now := w.latest()
 	return indexesWhere(w.Slices, func(s *tablet.Slice) bool {
 		if s.Retention == 0 {
 			return false // The tiered policy may have left dozens, and a first age limit would stop the writers.

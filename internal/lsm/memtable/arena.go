@@ -109,16 +109,23 @@ func (a *arena) follow(leader address, c *cell.Cell) bool {
 }
 
 func store(p []byte, c *cell.Cell, rowField int, row []byte) {
-	p[0], p[1] = byte(c.Kind), byte(len(c.Family))
-	binary.LittleEndian.PutUint16(p[2:], uint16(rowField))
-	binary.LittleEndian.PutUint16(p[4:], uint16(len(c.Qualifier)))
-	binary.LittleEndian.PutUint32(p[6:], uint32(len(c.Value)))
-	binary.LittleEndian.PutUint64(p[10:], uint64(c.Timestamp))
-	p = p[headerBytes:]
-	p = p[copy(p, row):]
-	p = p[copy(p, c.Family):]
-	p = p[copy(p, c.Qualifier):]
-	copy(p, c.Value)
+	header := p[:headerBytes]
+	binary.LittleEndian.PutUint32(header, uint32(c.Kind)|uint32(len(c.Family))<<8|uint32(rowField)<<16)
+	binary.LittleEndian.PutUint16(header[4:], uint16(len(c.Qualifier)))
+	binary.LittleEndian.PutUint32(header[6:], uint32(len(c.Value)))
+	binary.LittleEndian.PutUint64(header[10:], uint64(c.Timestamp))
+	at := headerBytes
+	if len(row) > 0 {
+		at += copy(p[at:], row)
+	}
+	if len(c.Family) == 1 { // As is usual, and spares a call.
+		p[at] = c.Family[0]
+	} else {
+		copy(p[at:], c.Family)
+	}
+	at += len(c.Family)
+	copy(p[at:], c.Qualifier)
+	copy(p[at+len(c.Qualifier):], c.Value)
 }
 
 func (a *arena) from(at address) []byte {
@@ -136,6 +143,11 @@ func familyAt(p []byte) int {
 	return headerBytes
 }
 
+// names returns the family and the qualifier of a stored cell, end to end.
+func names(p []byte) []byte {
+	return p[familyAt(p):][:int(p[1])+int(binary.LittleEndian.Uint16(p[4:]))]
+}
+
 func (a *arena) row(at address) []byte {
 	p := a.from(at)
 	if n := rowField(p); n >= followerBit {
@@ -149,11 +161,6 @@ func (a *arena) size(at address) int {
 	return familyAt(p) + int(p[1]) + int(binary.LittleEndian.Uint16(p[4:])) + int(binary.LittleEndian.Uint32(p[6:]))
 }
 
-func (a *arena) cell(at address, c *cell.Cell) {
-	readBesideRow(a.from(at), c)
-	c.Row = a.row(at)
-}
-
 // readBesideRow sets all but the row of c to a stored cell, and returns how many bytes that takes.
 func readBesideRow(p []byte, c *cell.Cell) int {
 	c.Kind, c.Timestamp = cell.Kind(p[0]), int64(binary.LittleEndian.Uint64(p[10:]))
@@ -162,5 +169,21 @@ func readBesideRow(p []byte, c *cell.Cell) int {
 	value := qualifier + int(binary.LittleEndian.Uint16(p[4:]))
 	end := value + int(binary.LittleEndian.Uint32(p[6:]))
 	c.Family, c.Qualifier, c.Value = p[family:qualifier], p[qualifier:value], p[value:end]
+	return end
+}
+
+// readAlike is readBesideRow for a put that is expected to be of the column of c, which that has set. If it is not, it returns zero.
+func readAlike(p []byte, c *cell.Cell) int {
+	header, family := p[:headerBytes], familyAt(p)
+	if int(header[1]) != len(c.Family) || int(binary.LittleEndian.Uint16(header[4:])) != len(c.Qualifier) {
+		return 0
+	}
+	names := c.Family[:len(c.Family)+len(c.Qualifier)] // They lie together.
+	value := family + len(names)
+	if string(p[family:value]) != string(names) {
+		return 0
+	}
+	end := value + int(binary.LittleEndian.Uint32(header[6:]))
+	c.Timestamp, c.Value = int64(binary.LittleEndian.Uint64(header[10:])), p[value:end]
 	return end
 }

@@ -31,6 +31,8 @@ type Budget struct {
 	// PackBytes, unless it is zero, makes a memtable pack whenever its unpacked cells take
 	// that much, whether or not it pays. Fault tests write too little to reach the usual size.
 	PackBytes int64
+	// GiveWay, unless it is nil, is called now and then while a memtable packs, with no mutex held. It lets more urgent work go first.
+	GiveWay func()
 
 	memory, written atomic.Int64
 	memtables       atomic.Int64 // Those not yet released.

@@ -3,7 +3,7 @@ package memtable
 import (
 	"sort"
 
-	"github.com/terntables/tern/internal/lsm/mergeiter"
+	"github.com/terntables/tern/internal/base/gallop"
 	"github.com/terntables/tern/internal/model/cell"
 )
 
@@ -50,7 +50,7 @@ const rowsAhead = 48
 
 // prefetchRows fetches the cells of next[from:rowsAhead], if comparing them will take a visit to the arena.
 func (h *heads) prefetchRows(next []entry, from int) {
-	if from < len(next) && next[from].length() == clipped {
+	if from < len(next) && (next[from].length() == clipped || from > 0 && tied(&next[from-1], &next[from])) {
 		h.prefetch(next[from:min(len(next), rowsAhead)])
 	}
 }
@@ -107,20 +107,31 @@ func (h *heads) read(dst []entry) []entry {
 
 // skip drops the next entries of each run, as far as a call of mergeiter.Skipper covers them.
 func (h *heads) skip(spent *cell.Cell, wholeRow bool) {
-	var c cell.Cell
 	all := h.heap
 	h.heap = h.heap[:0]
 	for _, run := range all {
-		run.next = run.next[sort.Search(len(run.next), func(i int) bool {
-			h.cell(run.next[i].address(), &c)
-			return !mergeiter.Skips(spent, wholeRow, &c) || run.next[i].followers() > 0
-		}):]
-		if len(run.next) == 0 {
+		if run.next = h.beyond(run.next, spent, wholeRow); len(run.next) == 0 {
 			h.add(run.rest)
 		} else {
 			h.push(run)
 		}
 	}
+}
+
+// beyond is skip for one list. An entry with followers stays, since those may be of other columns.
+func (o *order) beyond(list []entry, spent *cell.Cell, wholeRow bool) []entry {
+	var c cell.Cell
+	probe := o.entry(spent.Row, 0)
+	return list[gallop.Search(len(list), func(i int) bool {
+		e := &list[i]
+		if !tied(e, &probe) || e.followers() > 0 || o.compareToKey(e, &probe, spent.Row) != 0 {
+			return true
+		} else if wholeRow {
+			return false
+		}
+		readBesideRow(o.from(e.address()), &c)
+		return !c.InColumnOf(spent)
+	}):]
 }
 
 // lead returns how many entries of list come before limit, as the first does.

@@ -49,6 +49,10 @@ const (
 	// Tidy takes. A reader merges no run that has maxTailEntries.
 	maxMergedCells = 1 << 17
 
+	// searchCostEntries could be merged for what it costs a read to search one more run. All the runs are merged
+	// when reads have spent as much on that as the merge will cost, unless they have over fanIn times maxMergedCells.
+	searchCostEntries = 8
+
 	// A row that has hotRowCells in one run has the dead ones looked for and taken
 	// out. So may one that has over half as many.
 	hotRowCells = 16
@@ -98,8 +102,9 @@ type Memtable struct {
 	pointReads  atomic.Int32 // Those of packedReads that were for one row.
 	families    schema.Families
 	reads       atomic.Int64
-	packedReads atomic.Int64 // Or since the last merge of packed runs.
-	scanned     atomic.Int64 // The bytes that long scans have copied from the unpacked cells.
+	packedReads atomic.Uint32 // Or since the last merge of packed runs.
+	runReads    atomic.Uint32 // Or since all the runs of entries were last merged.
+	scanned     atomic.Int64  // The bytes that long scans have copied from the unpacked cells.
 }
 
 const hotBytes = unsafe.Offsetof(Memtable{}.bytes)
@@ -195,17 +200,22 @@ func (m *Memtable) Append(pos, durable ids.Position, from *block.Block, cells []
 
 // appendRow adds cells of one row, and returns their part of Size.Written.
 func (m *Memtable) appendRow(from *block.Block, cells []int32, alone bool) (written int) {
-	together := false
+	together, uniform := false, false
 	if len(cells) > 1 {
+		uniform = from.Uniform(int(cells[0]), int(cells[0])+len(cells))
 		cells, together = from.SortPuts(cells, make([]int32, 0, maxSortedCells))
 	}
 	var c cell.Cell
 	var leader address
 	for n, i := range cells {
-		from.Cell(int(i), &c)
+		if n > 0 && uniform {
+			c.Qualifier, c.Value = from.Qualifier(int(i)), from.Value(int(i))
+		} else {
+			from.Cell(int(i), &c)
+			m.deletes = m.deletes || c.Kind != cell.Put
+			m.oldest = min(m.oldest, seconds(c.Timestamp))
+		}
 		written += c.Size() + CellOverheadBytes
-		m.deletes = m.deletes || c.Kind != cell.Put
-		m.oldest = min(m.oldest, seconds(c.Timestamp))
 		at := m.end
 		if n == 0 || !m.follow(leader, &c) {
 			leader = m.add(&c)
@@ -348,6 +358,16 @@ func (m *Memtable) Tidy(durable ids.Position) {
 	}
 }
 
+// readsHavePaid reports whether all the runs of entries should be merged. See searchCostEntries.
+func (m *Memtable) readsHavePaid() bool {
+	entries := 0
+	for _, run := range m.runs {
+		entries += len(run)
+	}
+	return !m.tidying && len(m.runs) > 1 && entries <= fanIn*maxMergedCells &&
+		int64(m.runReads.Load())*int64(len(m.runs)-1)*searchCostEntries >= int64(entries+maxTailEntries)
+}
+
 // BeforeRead sorts the tail if it is being read often. It takes microseconds.
 func (m *Memtable) BeforeRead() {
 	m.mu.Lock()
@@ -357,6 +377,9 @@ func (m *Memtable) BeforeRead() {
 		m.reindex(maxTailEntries)
 	}
 }
+
+// mergeAll, for reindex, leaves one run.
+const mergeAll = math.MaxInt
 
 // reindex is called with the lock held, and lets go of it while it works.
 func (m *Memtable) reindex(mergeBelow int) {
@@ -418,7 +441,11 @@ func tier(cells int) int { return bits.Len(uint(cells)) / tierBits }
 // mergeTier merges the newest runs if fanIn of them are of one tier, with any
 // smaller ones among them, and reports whether it did.
 func (x *index) mergeTier(mergeBelow int) bool {
-	top, peers, cells := 0, 0, 0
+	if mergeBelow == mergeAll && len(x.runs) > 1 {
+		x.mergeFrom(0)
+		return true
+	}
+	top, peers := 0, 0
 	for from, run := range slices.Backward(x.runs) {
 		if len(run) >= mergeBelow {
 			break
@@ -428,21 +455,27 @@ func (x *index) mergeTier(mergeBelow int) bool {
 		} else if t == top {
 			peers++
 		}
-		if cells += len(run); peers == fanIn {
-			h := heads{order: &x.order}
-			for _, run := range x.runs[from:] {
-				h.add(run)
-			}
-			merged := h.read(entryPool.get(cells)[:cells])
-			for len(h.heap) > 0 { // A row that several runs had now has an entry for each cell.
-				merged = slices.Grow(merged, cells/4+1)
-				merged = merged[:len(merged)+len(h.read(merged[len(merged):cap(merged)]))]
-			}
-			x.runs = slices.Replace(x.runs, from, len(x.runs), merged)
+		if peers == fanIn {
+			x.mergeFrom(from)
 			return true
 		}
 	}
 	return false
+}
+
+// mergeFrom merges the runs from one on.
+func (x *index) mergeFrom(from int) {
+	h, cells := heads{order: &x.order}, 0
+	for _, run := range x.runs[from:] {
+		h.add(run)
+		cells += len(run)
+	}
+	merged := h.read(entryPool.get(cells)[:cells])
+	for len(h.heap) > 0 { // A row that several runs had now has an entry for each cell.
+		merged = slices.Grow(merged, cells/4+1)
+		merged = merged[:len(merged)+len(h.read(merged[len(merged):cap(merged)]))]
+	}
+	x.runs = slices.Replace(x.runs, from, len(x.runs), merged)
 }
 
 // prune takes the dead cells of hot rows out of the newest run, which nobody has
@@ -462,13 +495,17 @@ func (x *index) prune(families schema.Families, settled address) {
 			continue
 		}
 		first := run[i]
+		c.Row = x.row(first.address())
 		for ; kept > 0 && x.sameRow(&run[kept-1], &first); kept-- {
 			i--
 			run[i] = run[kept-1]
 		}
 		for ; i < len(run) && x.sameRow(&first, &run[i]); i++ {
 			e := run[i]
-			if x.cell(e.address(), &c); e.address() >= settled || e.followers() > 0 || garbageFilter.Keep(&c, e.age()) {
+			if ahead := i + prefetchCells; ahead < len(run) {
+				x.prefetch(run[ahead : ahead+1])
+			}
+			if readBesideRow(x.from(e.address()), &c); e.address() >= settled || e.followers() > 0 || garbageFilter.Keep(&c, e.age()) {
 				run[kept] = e
 				kept++
 			}

@@ -86,7 +86,7 @@ func put(row []byte, ts int64, value []byte) cell.Cell {
 // oneLayer merges the packed and the unpacked cells of a snapshot.
 func oneLayer(s *Snapshot, r keys.Range, reverse bool) block.Cursor {
 	if len(s.packed) == 0 {
-		return s.scanUnpacked(r, reverse)
+		return s.scanUnpacked(r, reverse, nil)
 	}
 	layers := s.AppendLayers(nil, r, sstable.ScanOptions{Reverse: reverse})
 	return mergeiter.New(context.Background(), layers, mergeiter.Options{Reverse: reverse, KeepDeletes: true})

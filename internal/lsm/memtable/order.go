@@ -117,9 +117,15 @@ func (o *order) compareTied(a, b *entry, reverse bool) int {
 }
 
 func (o *order) compareInRow(a, b entry) int {
+	p, q := o.from(a.address()), o.from(b.address())
+	if p[1] == q[1] { // The families are equally long, so each column's names can be compared as one.
+		if order := bytes.Compare(names(p), names(q)); order != 0 {
+			return order
+		}
+	}
 	var x, y cell.Cell
-	o.cell(a.address(), &x)
-	o.cell(b.address(), &y)
+	readBesideRow(p, &x)
+	readBesideRow(q, &y)
 	return mergeiter.Order(&x, &y, a.age(), b.age())
 }
 
@@ -147,10 +153,20 @@ func (o *order) prefetchClipped(list []entry) {
 // search returns how many entries of a run have rows before key.
 func (o *order) search(run []entry, key []byte) int {
 	probe := o.entry(key, 0)
-	return sort.Search(len(run), func(i int) bool {
-		e := &run[i]
-		return !below(e, &probe) && (!tied(e, &probe) || bytes.Compare(o.row(e.address()), key) >= 0)
-	})
+	return sort.Search(len(run), func(i int) bool { return o.reaches(&run[i], &probe, key) })
+}
+
+// reaches reports whether the row of e is not before a key, whose entry is probe.
+func (o *order) reaches(e, probe *entry, key []byte) bool {
+	return !below(e, probe) && (!tied(e, probe) || o.compareToKey(e, probe, key) >= 0)
+}
+
+// compareToKey is compareTiedRows for the entry of a key that is not in the arena.
+func (o *order) compareToKey(e, probe *entry, key []byte) int {
+	if e.length() != clipped && probe.length() != clipped {
+		return cmp.Compare(e.length(), probe.length())
+	}
+	return bytes.Compare(o.row(e.address()), key)
 }
 
 // sort orders entries by row. It is a radix sort from the most significant end. Each pass goes straight to

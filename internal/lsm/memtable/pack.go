@@ -8,6 +8,7 @@ import (
 
 	"github.com/terntables/tern/internal/lsm/mergeiter"
 	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 )
@@ -74,7 +75,7 @@ func (m *Memtable) Pack(ctx context.Context, fine bool) error {
 	written, forSize := m.size.Written, m.budget.PackBytes == 0 && m.dueForSize()
 	m.mu.Unlock()
 
-	run, err := m.writeRun(ctx, []mergeiter.Layer{{Cursor: s.scanUnpacked(keys.Range{}, false), Versions: true}}, sstable.Layout{Fine: fine})
+	run, err := m.writeRun(ctx, []mergeiter.Layer{{Cursor: s.scanUnpacked(keys.Range{}, false, nil), Versions: true}}, sstable.Layout{Fine: fine})
 	laterRuns := s.runsFrom(s.limit)
 
 	m.mu.Lock()
@@ -94,13 +95,36 @@ func (m *Memtable) Pack(ctx context.Context, fine bool) error {
 	m.reads.Store(0)
 	m.packedReads.Store(0)
 	m.pointReads.Store(0)
+	m.runReads.Store(0)
 	m.scanned.Store(0)
 	return nil
 }
 
 func (m *Memtable) writeRun(ctx context.Context, layers []mergeiter.Layer, layout sstable.Layout) (*sstable.Resident, error) {
 	cells := mergeiter.New(ctx, layers, mergeiter.Options{Rules: versionLimits(m.families), KeepDeletes: true})
+	if m.budget.GiveWay != nil {
+		return sstable.NewResident(&givingWay{Cursor: cells, giveWay: m.budget.GiveWay}, layout)
+	}
 	return sstable.NewResident(cells, layout)
+}
+
+// stintCells take a few hundred microseconds to pack.
+const stintCells = 1024
+
+type givingWay struct {
+	block.Cursor
+	giveWay func()
+	cells   int
+}
+
+func (c *givingWay) Next() (block.Span, error) {
+	if c.cells >= stintCells {
+		c.cells = 0
+		c.giveWay()
+	}
+	span, err := c.Cursor.Next()
+	c.cells += span.To - span.From
+	return span, err
 }
 
 // runsFrom returns copies of the runs, with only the entries of the cells from an address on.

@@ -12,6 +12,7 @@ import (
 // sorter is the memory for making a run.
 type sorter struct {
 	entries []entry
+	writes  []entry // Of one row.
 	cells   []keyedCell
 }
 
@@ -55,12 +56,19 @@ func (o *order) sorted(list []entry) []entry {
 // appendRow takes the entries of a row that was written more than once, and appends one for each of their cells, in order.
 func (s *sorter) appendRow(run []entry, o *order, row []entry) []entry {
 	var c cell.Cell
-	s.cells = s.cells[:0]
-	for _, e := range slices.Backward(row) { // The newest mostly come first.
-		for n, at := 0, e.address(); n <= e.followers(); n++ {
-			size := readBesideRow(o.from(at), &c)
-			s.cells, at = append(s.cells, keyedCell{columnKey(&c), c.Timestamp, at}), at+address(size)
+	// The writes mostly have the same columns, and later timestamps. Their nth cells, newest first, are then a column in order.
+	s.cells, s.writes = s.cells[:0], append(s.writes[:0], row...)
+	slices.Reverse(s.writes)
+	for writes := s.writes; len(writes) > 0; {
+		left := writes[:0]
+		for _, e := range writes {
+			size := readBesideRow(o.from(e.address()), &c)
+			if s.cells = append(s.cells, keyedCell{columnKey(&c), c.Timestamp, e.address()}); e.followers() > 0 {
+				e.ref += uint64(size)<<addressShift - oneFollower
+				left = append(left, e)
+			}
 		}
+		writes = left
 	}
 	entryAt := func(at address) entry {
 		return entry{row[0].hi, row[0].lo, uint64(at)<<addressShift | uint64(row[0].length())}

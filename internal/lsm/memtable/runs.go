@@ -26,7 +26,7 @@ func (m *Memtable) MergeDue() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	from, to := m.nextMerge()
-	return from < to
+	return from < to || m.readsHavePaid()
 }
 
 // nextMerge returns the runs that should be rewritten as one, which are packed[from:to].
@@ -54,14 +54,14 @@ func (m *Memtable) suitPointReads(runs []*sstable.Resident) bool {
 	for _, run := range runs {
 		bytes, cells, rows = bytes+run.CellBytes, cells+run.Cells, rows+run.Rows
 	}
-	return cells <= rows*wideRowCells && int64(m.pointReads.Load()) > m.packedReads.Load()/2 && m.budget.hasRoomFor(bytes)
+	return cells <= rows*wideRowCells && int64(m.pointReads.Load()) > int64(m.packedReads.Load())/2 && m.budget.hasRoomFor(bytes)
 }
 
 // runsToMerge returns how many of the newest packed runs should be merged.
 func (m *Memtable) runsToMerge() int {
 	var bytes, cells int64
 	balanced, repaid := 0, 0
-	reads := m.packedReads.Load()
+	reads := int64(m.packedReads.Load())
 	for n := 1; n <= len(m.packed); n++ {
 		run := m.packed[len(m.packed)-n]
 		bytes += run.MemoryBytes()
@@ -83,9 +83,13 @@ func (m *Memtable) runsToMerge() int {
 	return repaid
 }
 
-// MergeRuns rewrites one or more packed runs as one, if that is due. Otherwise it is like Pack.
+// MergeRuns rewrites one or more packed runs as one, if that is due, and likewise the runs of entries. Otherwise it is like Pack.
 func (m *Memtable) MergeRuns(ctx context.Context, fine bool) error {
 	m.mu.Lock()
+	if m.readsHavePaid() {
+		m.reindex(mergeAll)
+		m.runReads.Store(0)
+	}
 	from, to := m.nextMerge()
 	if from == to {
 		m.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/terntables/tern/internal/base/charge"
+	"github.com/terntables/tern/internal/base/gallop"
 	"github.com/terntables/tern/internal/lsm/mergeiter"
 	"github.com/terntables/tern/internal/lsm/sstable"
 	"github.com/terntables/tern/internal/model/block"
@@ -20,6 +21,8 @@ const (
 	// cell, and grow until they are large enough to overlap their cache misses.
 	minBatchCells = 16
 	maxBatchCells = 1024
+	// maxUselessCells of a column are passed one by one, before its other old versions are skipped.
+	maxUselessCells = 3
 	// spanBytes is the size at which a span is handed out.
 	spanBytes = 128 << 10
 	// maxPooledBytes keeps a block that once held a huge value out of the pool.
@@ -87,11 +90,24 @@ func (s *Snapshot) clip(run []entry, r keys.Range) []entry {
 	if len(r.End) == 0 {
 		return run
 	}
-	near := 1 // The end is seldom far from the start, and those entries are in the cache.
-	for end := s.entry(r.End, 0); near < len(run) && !below(&end, &run[near]); {
-		near *= 4
+	end := s.entry(r.End, 0)
+	return run[:gallop.Search(len(run), func(i int) bool { return s.reaches(&run[i], &end, r.End) })]
+}
+
+// inColumns narrows the entries of one row's puts, unless wanted is nil.
+func (s *Snapshot) inColumns(row []entry, wanted *cell.Bounds) []entry {
+	if wanted == nil || len(row) == 0 {
+		return row
 	}
-	return run[:s.search(run[:min(near, len(run))], r.End)]
+	var put cell.Cell
+	from, to := wanted.ColumnsAmong(len(row), func(i int) *cell.Cell {
+		readBesideRow(s.from(row[i].address()), &put)
+		return &put
+	})
+	if from == len(row) && row[from-1].followers() > 0 { // Those may be wanted.
+		from--
+	}
+	return row[from:to]
 }
 
 // Samples yields about n evenly spaced rows of r from each run, in no order, each
@@ -117,10 +133,11 @@ func (s *Snapshot) Samples(r keys.Range, n int) iter.Seq2[[]byte, int64] {
 	}
 }
 
-// AppendLayers appends the layers that have the cells of r, oldest first.
+// AppendLayers appends the layers that have the cells of r, oldest first. The options may limit versions only if no later layer has a delete.
 func (s *Snapshot) AppendLayers(layers []mergeiter.Layer, r keys.Range, o sstable.ScanOptions) []mergeiter.Layer {
 	s.of.reads.Add(1)
 	s.of.packedReads.Add(1)
+	s.of.runReads.Add(1)
 	short := shortScanCells
 	if r.IsSingle() {
 		s.of.pointReads.Add(1)
@@ -130,14 +147,20 @@ func (s *Snapshot) AppendLayers(layers []mergeiter.Layer, r keys.Range, o sstabl
 	if len(s.tail)+len(s.runs) == 0 {
 		return layers
 	}
-	unpacked := s.scanUnpacked(r, o.Reverse)
+	unpacked := s.scanUnpacked(r, o.Reverse, o.Wanted)
 	unpacked.sc.memory.Account, unpacked.uncounted = o.Account, short
+	if unpacked.sc.garbageFilter.Reset(versionLimits(s.of.families)); o.Wanted != nil {
+		unpacked.sc.garbageFilter.Limit(mergeiter.Limits{Versions: o.Wanted.Versions})
+	}
+	if o.Rows > 0 {
+		unpacked.sc.batchCells = min(max(o.Rows, minBatchCells), maxBatchCells)
+	}
 	return append(layers, mergeiter.Layer{Cursor: unpacked, Versions: true})
 }
 
 // scanUnpacked yields the unpacked cells of r as one layer: the deletes are there for older layers to feel,
 // and the puts that they or later puts hide are not.
-func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool) *cursor {
+func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool, wanted *cell.Bounds) *cursor {
 	sc := scanners.Get().(*scanner)
 	sc.reset(&s.order, reverse)
 	sc.limit, sc.batch, sc.batchCells = s.limit, nil, maxBatchCells
@@ -146,12 +169,15 @@ func (s *Snapshot) scanUnpacked(r keys.Range, reverse bool) *cursor {
 	}
 	sc.garbageFilter.Reset(mergeiter.Rules{})
 	runs, all := s.runsWith(r)
+	if s.deletes || !wanted.LimitsColumns() || !r.IsSingle() {
+		wanted = nil
+	}
 	for _, run := range runs {
-		sc.add(s.clip(run, r))
+		sc.add(s.inColumns(s.clip(run, r), wanted))
 	}
 	if !all {
 		sc.tail = s.sortedTail(sc.tail, r)
-		sc.add(sc.tail)
+		sc.add(s.inColumns(sc.tail, wanted))
 	}
 	if s.of != nil {
 		s.of.readers.Add(1)
@@ -182,9 +208,8 @@ func (c *cursor) Next() (block.Span, error) {
 
 // Skip implements mergeiter.Skipper.
 func (c *cursor) Skip(spent *cell.Cell, wholeRow bool) {
-	if sc := c.sc; sc != nil {
-		sc.batchCells = minBatchCells
-		sc.skip(spent, wholeRow)
+	if c.sc != nil {
+		c.sc.skip(spent, wholeRow)
 	}
 }
 
@@ -215,7 +240,8 @@ type scanner struct {
 	batchCells int     // The size of the next batch.
 	room       [maxBatchCells]entry
 
-	cells     []cell.Cell // Scratch for copyRow.
+	cells     []cell.Cell // Those of the last copyRow,
+	copied    int         // and where they end in out.
 	rowGoesOn bool        // The next entry may be of the same row as the last.
 
 	garbageFilter mergeiter.GarbageFilter
@@ -228,6 +254,7 @@ type scanner struct {
 // fill puts the next cells in out, or returns io.EOF if there are none.
 func (sc *scanner) fill() error {
 	sc.out.Reset()
+	sc.copied = 0
 	for sc.out.Len() == 0 {
 		if len(sc.batch) == 0 {
 			if sc.batch = sc.read(sc.room[:sc.batchCells]); len(sc.batch) == 0 {
@@ -277,23 +304,45 @@ func (sc *scanner) copyBatch() error {
 			}
 			sc.out.Add(&c)
 		}
+		if !alone && sc.garbageFilter.Spent(maxUselessCells) {
+			sc.batch, i = sc.batch[i+1:], -1
+			sc.skip(&c, false)
+		}
 	}
 	sc.batch = sc.batch[i:]
 	return nil
 }
 
+func (sc *scanner) skip(spent *cell.Cell, wholeRow bool) {
+	if sc.batch, sc.batchCells = sc.beyond(sc.batch, spent, wholeRow), minBatchCells; len(sc.batch) == 0 {
+		sc.heads.skip(spent, wholeRow)
+	}
+}
+
 // copyRow adds all the cells of an entry.
 func (sc *scanner) copyRow(e *entry) error {
 	n, stored, largest := 1+e.followers(), sc.from(e.address()), 0
+	alike := n == len(sc.cells) && sc.out.Len() == sc.copied && sc.copied > 0
 	sc.cells = slices.Grow(sc.cells[:0], n)[:n]
 	for i := range sc.cells {
-		stored = stored[readBesideRow(stored, &sc.cells[i]):]
-		largest = max(largest, len(sc.cells[i].Value))
+		c := &sc.cells[i]
+		size := 0
+		if alike {
+			size = readAlike(stored, c)
+		}
+		if alike = size > 0; !alike {
+			size = readBesideRow(stored, c)
+		}
+		stored, largest = stored[size:], max(largest, len(c.Value))
 	}
 	if err := sc.memory.Fit(largest, 2); err != nil {
 		return err
 	}
-	sc.cells[0].Row = sc.row(e.address())
-	sc.out.AddRow(sc.cells)
+	if sc.cells[0].Row = sc.row(e.address()); alike {
+		sc.out.AddAlike(sc.cells)
+	} else {
+		sc.out.AddRow(sc.cells)
+	}
+	sc.copied = sc.out.Len()
 	return nil
 }

@@ -73,7 +73,21 @@ func (h *newestFirst) dropNewest() {
 }
 
 // Reset makes the garbage filter ready for a new stream of cells.
-func (s *GarbageFilter) Reset(rules Rules) { s.rules, s.row, s.useless = rules, s.row[:0], 0 }
+func (s *GarbageFilter) Reset(rules Rules) {
+	s.rules, s.limits, s.row, s.useless = rules, Limits{}, s.row[:0], 0
+}
+
+// Limit follows Reset.
+func (s *GarbageFilter) Limit(limits Limits) { s.limits = limits }
+
+// Spent reports whether the last so many puts were of no use, and what is left of their column will be of none. It then counts anew.
+func (s *GarbageFilter) Spent(puts int) bool {
+	if s.useless < puts {
+		return false
+	}
+	s.useless = 0
+	return true
+}
 
 // inRow reports whether the last cell shown was of this row.
 func (s *GarbageFilter) inRow(row []byte) bool { return bytes.Equal(row, s.row) }
@@ -187,5 +201,8 @@ func (s *GarbageFilter) deleted(timestamp int64, age Age) bool {
 
 // Order is the order in which a GarbageFilter wants two cells of one row.
 func Order(a, b *cell.Cell, ageA, ageB Age) int {
-	return cmp.Or(cell.CompareInRow(a, b), cmp.Compare(ageB, ageA))
+	if order := cell.CompareInRow(a, b); order != 0 {
+		return order
+	}
+	return cmp.Compare(ageB, ageA)
 }

@@ -180,7 +180,7 @@ func (m *merger) next() (block.Span, error) {
 			return block.Span{Block: &m.out, To: 1, Mark: true}, nil
 		}
 		clean, err := m.siftDoubtful()
-		if err == nil && m.garbageFilter.useless >= minSkipCells {
+		if err == nil && m.garbageFilter.Spent(minSkipCells) {
 			err = m.skip()
 		}
 		if err != nil {
@@ -223,6 +223,9 @@ func (m *merger) siftDoubtful() (clean int, _ error) {
 	s := m.ready[len(m.ready)-1]
 	end := m.soleEnd(s)
 	if end == s.span.From {
+		if passed, err := m.passDeleted(); passed || err != nil {
+			return 0, err
+		}
 		return m.mergeRow()
 	}
 	if clean = m.cleanEnd(s, end); clean == s.span.From {

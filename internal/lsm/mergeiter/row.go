@@ -2,9 +2,9 @@ package mergeiter
 
 import (
 	"bytes"
-	"slices"
 	"sort"
 
+	"github.com/terntables/tern/internal/base/gallop"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 )
@@ -19,26 +19,22 @@ type Skipper interface {
 	Skip(c *cell.Cell, wholeRow bool)
 }
 
-// loadUnlessParked leaves a parked cell's value where it is, since the cell is judged by its keys.
-func loadUnlessParked(b *block.Block) error {
-	if b.Parked() {
-		return nil
-	}
-	return b.Load()
-}
-
 // sift puts a source's cells before end through the garbage filter. If it is only
 // finishing a row, it stops as soon as the rest may be clean.
 func (m *merger) sift(s *source, end int) error {
 	b := s.span.Block
-	if err := loadUnlessParked(b); err != nil {
+	if err := b.LoadKeys(); err != nil {
 		return err
 	}
 	finishing := m.garbageFilter.inRow(s.row)
 	i := s.span.From
 	for i < end && m.out.Size() < gatherBytes && (!finishing || m.garbageFilter.inRow(b.Row(i))) {
 		b.Cell(i, &s.cell)
-		if i++; !m.offer(s) || finishing && end-i >= minPassCells && m.needsNoGarbageFilter(s) {
+		more, err := m.offer(s, i)
+		if err != nil {
+			return err
+		}
+		if i++; !more || finishing && end-i >= minPassCells && m.needsNoGarbageFilter(s) {
 			break
 		}
 	}
@@ -68,11 +64,10 @@ func (m *merger) mergeRow() (clean int, _ error) {
 			}
 		}
 		b := s.span.Block
-		if err := loadUnlessParked(b); err != nil {
+		more, err := m.offer(s, s.span.From)
+		if err != nil {
 			return 0, err
 		}
-		s.cell.Value = b.PutValue(s.span.From)
-		more := m.offer(s)
 		if s.span.From, m.sifted = s.span.From+1, true; !more || s.span.From == s.span.To || !bytes.Equal(b.Row(s.span.From), row) {
 			break
 		}
@@ -136,28 +131,33 @@ func (m *merger) cleanRun(s, second *source) int {
 	return least + sort.Search(s.span.To-least, func(i int) bool { return after(least + i) })
 }
 
-// offer reports false if it is time to skip.
-func (m *merger) offer(s *source) bool {
+// offer takes s.cell, which is cell i of its block, and reports false if it is time to skip. A block's values are decoded only if one is kept.
+func (m *merger) offer(s *source, i int) (more bool, _ error) {
 	switch kept := m.garbageFilter.Keep(&s.cell, s.age) && (m.keepDeletes || s.cell.Kind == cell.Put); {
 	case kept && s.span.Block.Parked():
 		m.parked = s.span.Block
 	case kept:
+		if err := s.span.Block.Load(); err != nil {
+			return false, err
+		}
+		s.cell.Value = s.span.Block.PutValue(i)
 		m.out.Add(&s.cell)
 	case m.out.Len() == 0:
 		m.dead++
 	}
-	return m.garbageFilter.useless < minSkipCells
+	return m.garbageFilter.useless < minSkipCells, nil
 }
 
 // skip drops the rest of the column or row that the garbage filter has no more use for.
 func (m *merger) skip() error {
 	m.spent = cell.Cell{Row: m.garbageFilter.row, Family: m.garbageFilter.family, Qualifier: m.garbageFilter.qualifier}
 	wholeRow := m.garbageFilter.rowIsFull()
-	m.garbageFilter.useless = 0
 	m.takeRivals(m.spent.Row)
-	for _, s := range slices.Concat(m.rivals, m.dry) {
-		if skipper, ok := s.Cursor.(Skipper); ok {
-			skipper.Skip(&m.spent, wholeRow)
+	for _, sources := range [...][]*source{m.rivals, m.dry} {
+		for _, s := range sources {
+			if skipper, ok := s.Cursor.(Skipper); ok {
+				skipper.Skip(&m.spent, wholeRow)
+			}
 		}
 	}
 	for _, s := range m.rivals {
@@ -172,13 +172,44 @@ func (m *merger) skip() error {
 
 func skipIn(s block.Span, spent *cell.Cell, wholeRow bool) int {
 	var c cell.Cell
-	return s.From + sort.Search(s.To-s.From, func(i int) bool {
+	return s.From + gallop.Search(s.To-s.From, func(i int) bool {
 		s.Block.Cell(s.From+i, &c)
-		return !Skips(spent, wholeRow, &c)
+		return !bytes.Equal(c.Row, spent.Row) || !wholeRow && !c.InColumnOf(spent)
 	})
 }
 
-// Skips reports whether a call of Skip covers a later cell.
-func Skips(spent *cell.Cell, wholeRow bool, c *cell.Cell) bool {
-	return bytes.Equal(c.Row, spent.Row) && (wholeRow || bytes.Equal(c.Family, spent.Family) && bytes.Equal(c.Qualifier, spent.Qualifier))
+// passDeleted takes the next rows for as long as only two sources have each, and the newer has just a delete of the row. It
+// reports whether there were any. Of the older it decodes nothing. A row that may go on in another span is left to mergeRow.
+func (m *merger) passDeleted() (bool, error) {
+	n := len(m.ready)
+	older, newer := m.ready[n-1], m.ready[n-2]
+	if older.age > newer.age {
+		older, newer = newer, older
+	}
+	if !newer.summary.Deletes || m.garbageFilter.inRow(newer.row) {
+		return false, nil
+	}
+	puts, deletes := older.span, newer.span
+	if err := deletes.Block.LoadKeys(); err != nil {
+		return false, err
+	}
+	for deletes.From+1 < deletes.To && deletes.Block.DeletesRow(deletes.From) && deletes.Block.RowEnd(deletes.From, deletes.To) == deletes.From+1 {
+		row, end := deletes.Block.Row(deletes.From), puts.Block.RowEnd(puts.From, puts.To)
+		if end == puts.To || !bytes.Equal(row, puts.Block.Row(puts.From)) || n > 2 && !m.before(row, m.ready[n-3].row) {
+			break
+		}
+		puts.From, deletes.From = end, deletes.From+1
+	}
+	if deletes.From == newer.span.From {
+		return false, nil
+	}
+	if m.keepDeletes {
+		m.out.AddSpan(block.Span{Block: deletes.Block, From: newer.span.From, To: deletes.From})
+	} else if m.out.Len() == 0 {
+		m.dead += puts.From - older.span.From + deletes.From - newer.span.From
+	}
+	older.span, newer.span, m.ready, m.sifted = puts, deletes, m.ready[:n-2], false
+	m.place(older)
+	m.place(newer)
+	return true, nil
 }

@@ -135,6 +135,19 @@ func (c *Cache) Bytes() int64 { return int64(c.pieces.WeightedSize()) + c.indexe
 // Forget says that a file is unlikely to be read again.
 func (c *Cache) Forget(f ids.File) { c.indexes.forget(f) }
 
+// Retain lets go of the pieces of all files but some. It looks at every piece.
+func (c *Cache) Retain(files []ids.File) {
+	kept := make(map[pieceKey]bool, len(files))
+	for _, f := range files {
+		kept[keyAt(f, 0)] = true
+	}
+	for key := range c.pieces.Keys() {
+		if !kept[pieceKey{key.volume, key.writer, key.seq, 0}] {
+			c.pieces.Invalidate(key)
+		}
+	}
+}
+
 // SetLimit changes how much it may hold, and evicts at once what is over.
 func (c *Cache) SetLimit(bytes int64) {
 	if limit := uint64(max(bytes-c.indexes.limit, bytes/2, 1)); limit != c.pieces.GetMaximum() {

@@ -14,8 +14,9 @@ const maxHandedBlocks = 32
 
 // Handover passes decoded blocks from the scans of one range to those of the next, as among the keys of a multi-get.
 type Handover struct {
-	// Next is the range after that which is being scanned, or nil. It may change only while no cursor is open.
-	Next *keys.Range
+	// Left has the ranges that are yet to be scanned: from its start or, if Reverse, from its end. It may change only while no cursor is open.
+	Left    keys.Set
+	Reverse bool
 
 	mu     sync.Mutex // The cursors of one merge may run side by side.
 	blocks []handedBlock
@@ -25,10 +26,19 @@ type handedBlock struct {
 	resident *Resident
 	key      pieceKey
 	block    *block.Block
+	whole    bool // As in a cursor.
 }
 
-func (h *Handover) wants(e *entry) bool {
-	return h != nil && h.Next != nil && bytes.Compare(e.last, h.Next.Start) >= 0 && keys.Below(e.first, h.Next.End)
+func (h *Handover) wants(e *entry) bool { return h.reaches(e, 0) }
+
+// reaches reports whether a block may have rows of the range that comes after n others of those that are left.
+func (h *Handover) reaches(e *entry, n int) bool {
+	if h == nil || n >= len(h.Left) {
+		return false
+	} else if h.Reverse {
+		n = len(h.Left) - 1 - n
+	}
+	return bytes.Compare(e.last, h.Left[n].Start) >= 0 && keys.Below(e.first, h.Left[n].End)
 }
 
 func (h *Handover) leave(b handedBlock) {
@@ -40,17 +50,17 @@ func (h *Handover) leave(b handedBlock) {
 	h.blocks = append(h.blocks, b)
 }
 
-func (h *Handover) take(resident *Resident, key pieceKey) *block.Block {
+func (h *Handover) take(resident *Resident, key pieceKey) handedBlock {
 	if h == nil {
-		return nil
+		return handedBlock{}
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for i, b := range h.blocks {
 		if b.resident == resident && b.key == key {
 			h.blocks = slices.Delete(h.blocks, i, i+1)
-			return b.block
+			return b
 		}
 	}
-	return nil
+	return handedBlock{}
 }

@@ -45,17 +45,30 @@ func (x *newIndexes) add(f ids.File, end int64, piece []byte) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.files[f] == nil {
+		if last := x.order.Back(); last != nil {
+			x.trim(last.Value.(*fileIndexes))
+		}
 		x.files[f] = x.order.PushBack(&fileIndexes{file: f})
 	}
 	file := x.files[f].Value.(*fileIndexes)
 	file.pieces = append(file.pieces, piece...)
 	file.ends, file.stops = append(file.ends, end), append(file.stops, uint32(len(file.pieces)))
-	size := int64(cap(file.pieces) + 8*cap(file.ends) + 4*cap(file.stops) + fileOverheadBytes)
-	x.bytes += size - file.bytes
-	file.bytes = size
+	x.recount(file)
 	for x.bytes > x.limit {
 		x.remove(x.order.Front())
 	}
+}
+
+// trim frees the room that a file had for growing. If it is still being written, it only grows again.
+func (x *newIndexes) trim(file *fileIndexes) {
+	file.pieces, file.ends, file.stops = slices.Clone(file.pieces), slices.Clone(file.ends), slices.Clone(file.stops)
+	x.recount(file)
+}
+
+func (x *newIndexes) recount(file *fileIndexes) {
+	size := int64(cap(file.pieces) + 8*cap(file.ends) + 4*cap(file.stops) + fileOverheadBytes)
+	x.bytes += size - file.bytes
+	file.bytes = size
 }
 
 // endingAt returns the piece that ends at an offset of a file, or nil.

@@ -141,7 +141,7 @@ func (r *Resident) MemoryBytes() int64 { return r.memory }
 // Scan is like Cache.Scan. It counts nothing in o.Stats, since it reads no file.
 func (r *Resident) Scan(rows keys.Range, o ScanOptions) block.Cursor {
 	c := cursors.Get().(*cursor)
-	*c = cursor{reader: r.reader(), rows: rows, reverse: o.Reverse && !rows.IsSingle(), wanted: o.Wanted, handover: o.Handover}
+	*c = cursor{reader: r.reader(), rows: rows, reverse: o.Reverse && !rows.IsSingle(), wanted: o.Wanted, few: o.Rows, handover: o.Handover}
 	c.memory.Account = o.Account
 	return &pooledCursor{c}
 }

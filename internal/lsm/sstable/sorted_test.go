@@ -56,7 +56,7 @@ func TestScansMatchAModel(t *testing.T) {
 			if i < 2 {
 				rows = keys.Range{}
 			}
-			checkScan(t, caches[r.IntN(3)], s, cells, rows, ScanOptions{Reverse: i%2 == 0, Bulk: r.IntN(4) == 0})
+			checkScan(t, caches[r.IntN(3)], s, cells, rows, ScanOptions{Reverse: i%2 == 0, Bulk: r.IntN(4) == 0, Rows: i / 2 % 4})
 		}
 	}
 }
@@ -432,6 +432,38 @@ func TestAFineWriterMakesSmallBlocksOfLargeOnes(t *testing.T) {
 		must(t, err)
 		if must(t, span.Block.Load()); span.Block.Size() > maxBlockBytes/fineness {
 			t.Fatalf("a block has %d bytes", span.Block.Size())
+		}
+	}
+}
+
+func TestRowsOfAnyWidthAreCountedAndCheckedCellByCell(t *testing.T) {
+	r := testkit.Rand(t)
+	for range 200 {
+		var cells []cell.Cell
+		width, names, times := 1+r.IntN(1<<r.IntN(12)), 1+r.IntN(1<<r.IntN(12)), 1+r.Int64N(1<<r.IntN(8))
+		for i := range 2 + r.IntN(3000) {
+			cells = append(cells, cell.Cell{
+				Kind: cell.Put, Row: fmt.Append(nil, i/width), Family: []byte("f"), Qualifier: fmt.Append(nil, r.IntN(names)),
+				Timestamp: r.Int64N(times), Value: make([]byte, r.IntN(60)),
+			})
+		}
+		cells = blocktest.Sort(cells)
+		var want Stats
+		for i := 1; i < len(cells); i++ {
+			if c, before := cells[i], cells[i-1]; bytes.Equal(c.Row, before.Row) {
+				want.Versions = want.Versions || bytes.Equal(c.Qualifier, before.Qualifier)
+				want.TimestampChanges += min(max(c.Timestamp-before.Timestamp, before.Timestamp-c.Timestamp), 1)
+			}
+		}
+		w, b, cut := newWriter(io.Discard), blocktest.Block(cells), r.IntN(len(cells))
+		testkit.Check(t, errors.Join(w.Add(block.Span{Block: b, To: cut}), w.Add(block.Span{Block: b, From: cut, To: len(cells)})))
+		_, got, err := w.Finish()
+		testkit.Check(t, err)
+		testkit.Equal(t, "versions, and changes", fmt.Sprint(got.Versions, got.TimestampChanges), fmt.Sprint(want.Versions, want.TimestampChanges))
+
+		repeated := blocktest.Block(slices.Insert(cells, cut, cells[cut]))
+		if newWriter(io.Discard).Add(block.Span{Block: repeated, To: repeated.Len()}) == nil {
+			t.Fatalf("cell %d of %d was taken twice", cut, len(cells))
 		}
 	}
 }

@@ -46,7 +46,14 @@ func (j Job) Inputs(list []Slice) (inputs []Slice) {
 }
 
 // Bytes returns the size of the job's inputs.
-func (j Job) Bytes(list []Slice) int64 { return Contents{Slices: j.Inputs(list)}.Bytes() }
+func (j Job) Bytes(list []Slice) (n int64) {
+	for i := j.From; i < j.To; i++ { // Planning asks this of every candidate, so it copies no slices.
+		if !slices.Contains(j.Skip, i) {
+			n += list[i].Bytes
+		}
+	}
+	return n
+}
 
 // commute reports whether the order of two neighbouring layers makes no difference:
 // neither has a delete, and no put of one can overwrite a put of the other.

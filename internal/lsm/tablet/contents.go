@@ -99,6 +99,8 @@ type Contents struct {
 	NoBloomFilters bool `cbor:"7,keyasint,omitempty"`
 	// TierAfter is the table's setting, in microseconds.
 	TierAfter int64 `cbor:"10,keyasint,omitempty"`
+	// MaxFuture is the table's, in microseconds. It binds new writes, and nothing that is stored or logged.
+	MaxFuture int64 `cbor:"20,keyasint,omitempty"`
 
 	// Reached is a horizon of the present rule version below which the tablet's never goes, even if the cluster's does: a file may
 	// lack a cell that had expired by then, and an older file have one that it overwrote. It is zero without an age limit.
@@ -165,7 +167,7 @@ func Join(left, right Contents) (Contents, bool) {
 		return Contents{}, false
 	}
 	joined := Contents{Families: left.Families, RuleVersion: max(left.RuleVersion, right.RuleVersion),
-		NoBloomFilters: left.NoBloomFilters, TierAfter: left.TierAfter}
+		NoBloomFilters: left.NoBloomFilters, TierAfter: left.TierAfter, MaxFuture: left.MaxFuture}
 	joined.Reached, joined.Steps, joined.Ahead = left.Reached, left.Steps, left.Ahead
 	joined.Drops, joined.LastDrop = slices.Concat(left.Drops, right.Drops), max(left.LastDrop, right.LastDrop)
 	// The two sides share no key, so any interleaving reads the same. Going by
@@ -291,7 +293,7 @@ func (c Contents) needed(wanted *cell.Bounds) *cell.Bounds {
 		return f.Rule.CountsVersions() && cell.FamilyColumns([]byte(f.Name)).Overlaps(wanted.Columns)
 	}
 	if slices.ContainsFunc(c.Families, counts) || slices.ContainsFunc(c.Retired, func(e RuleVersion) bool { return slices.ContainsFunc(e.Families, counts) }) {
-		return &cell.Bounds{From: wanted.From, Until: cell.Forever, Columns: wanted.Columns}
+		return &cell.Bounds{From: wanted.From, Until: cell.Forever, Columns: wanted.Columns, Versions: wanted.Versions, RowCells: wanted.RowCells}
 	}
 	return wanted
 }

@@ -1,7 +1,9 @@
 package tablet
 
 import (
+	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/terntables/tern/internal/model/keys"
 )
@@ -19,11 +21,11 @@ type Drop struct {
 // Hides reports whether d applies to some keys of s.
 func (d Drop) Hides(s *Slice) bool { return d.Number > s.LastDrop && d.Range.Overlaps(s.Range) }
 
-// WithDropTime sets DroppedAt in the slices that r is about to be dropped from. The horizon is the tablet's own.
-func (c Contents) WithDropTime(r keys.Range, horizon int64) Contents {
+// WithDropTime sets DroppedAt in the slices that some rows are about to be dropped from. The horizon is the tablet's own.
+func (c Contents) WithDropTime(rows keys.Set, horizon int64) Contents {
 	c.Slices = slices.Clone(c.Slices)
 	for i := range c.Slices {
-		if s := &c.Slices[i]; s.DroppedAt == 0 && s.Range.Overlaps(r) {
+		if s := &c.Slices[i]; s.DroppedAt == 0 && rows.Overlaps(s.Range) {
 			s.DroppedAt = max(horizon, 1)
 		}
 	}
@@ -40,27 +42,31 @@ func firstDrop(list []Slice) (first int64) {
 	return first
 }
 
-// Without returns the part of c that lies outside r. The tablet must be stopped
-// and flushed. Slices that r covers or cuts short lose those keys. For slices with
-// keys on both sides of r it is recorded as a Drop. Env.Measure corrects their sizes.
-func (c Contents) Without(r keys.Range) Contents {
-	if r.Empty() {
+// Without returns the part of c that lies outside some ranges. The tablet must be stopped
+// and flushed. Slices that they cover or cut short lose those keys. A range that has keys of
+// a slice on both sides is recorded as a Drop. Env.Measure corrects the sizes.
+func (c Contents) Without(ranges ...keys.Range) Contents {
+	rows := keys.NewSet(ranges...)
+	if len(rows) == 0 {
 		return c
 	}
-	outside := keys.Set{{}}.Without(r)
+	outside := keys.Set{{}}.Without(rows...)
 	var kept []Slice
-	inside := false
 	for _, s := range c.Slices {
-		if parts := cut([]Slice{s}, outside...); len(parts) > 1 {
-			kept, inside = append(kept, s), true
-		} else {
-			kept = append(kept, parts...)
+		if left := outside.Overlapping(s.Range); len(left) > 0 {
+			kept = append(kept, cut([]Slice{s}, left.Hull())...)
 		}
 	}
-	if inside {
+	inside := slices.DeleteFunc(rows, func(r keys.Range) bool { return !overlaps(kept, r) })
+	if len(inside) > 0 {
 		c.LastDrop++
-		earlier := slices.DeleteFunc(slices.Clone(c.Drops), func(d Drop) bool { return r.Covers(d.Range) })
-		c.Drops = append(earlier, Drop{Range: r, Number: c.LastDrop})
+		c.Drops = slices.DeleteFunc(slices.Clone(c.Drops), func(d Drop) bool {
+			later := inside.Overlapping(d.Range)
+			return len(later) > 0 && later[0].Covers(d.Range)
+		})
+		for _, r := range inside {
+			c.Drops = append(c.Drops, Drop{Range: r, Number: c.LastDrop})
+		}
 	}
 	return c.withSlices(kept)
 }
@@ -73,6 +79,46 @@ func dropsWithin(drops []Drop, r keys.Range) (within []Drop) {
 		}
 	}
 	return within
+}
+
+// dropIndex spares each read a look at every drop, of which a list of keys leaves thousands.
+type dropIndex struct {
+	byStart []Drop
+	rows    keys.Set // Of them all.
+}
+
+func (c *pinnedContents) indexedDrops() dropIndex {
+	if len(c.Drops) == 0 {
+		return dropIndex{}
+	} else if x := c.dropIndex.Load(); x != nil {
+		return *x
+	}
+	byStart, ranges := slices.Clone(c.Drops), make([]keys.Range, len(c.Drops))
+	slices.SortFunc(byStart, func(a, b Drop) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
+	for i, d := range byStart {
+		ranges[i] = d.Range
+	}
+	x := &dropIndex{byStart, keys.NewSet(ranges...)}
+	c.dropIndex.Store(x)
+	return *x
+}
+
+// dropsWithin is the function of that name for c.Drops, in any order.
+func (c *pinnedContents) dropsWithin(r keys.Range) []Drop {
+	x := c.indexedDrops()
+	met := x.rows.Overlapping(r)
+	if len(met) == 0 {
+		return nil
+	}
+	near := x.byStart[sort.Search(len(x.byStart), func(i int) bool { return bytes.Compare(x.byStart[i].Range.Start, met[0].Start) >= 0 }):]
+	return dropsWithin(near[:sort.Search(len(near), func(i int) bool { return !keys.Below(near[i].Range.Start, r.End) })], r)
+}
+
+// droppedAround returns the nearest stretches of dropped rows: the last that ends before a row, and the next, which may have it.
+func (c *pinnedContents) droppedAround(row []byte) keys.Set {
+	rows := c.indexedDrops().rows
+	next := sort.Search(len(rows), func(i int) bool { return keys.Below(row, rows[i].End) })
+	return rows[max(next-1, 0):min(next+1, len(rows))]
 }
 
 // dropsInUse returns the drops that hide something.

@@ -53,6 +53,9 @@ func (e *Env) InUse() []ids.File {
 	return slices.Collect(maps.Keys(e.files))
 }
 
+// Uncache empties the cache of all files but some.
+func (e *Env) Uncache(except []ids.File) { e.cache.Retain(except) }
+
 // Measure returns c with the sizes of its slices taken from their indexes, in
 // place of the guesses that Restrict and Without make. Its files must be in use.
 // A slice whose index has no sound copy keeps its guess.
@@ -89,6 +92,8 @@ type pinnedContents struct {
 	Contents
 	ages []time.Duration // The limits in its families' rules.
 	refs atomic.Int64
+
+	dropIndex atomic.Pointer[dropIndex] // Nil until a read has needed it.
 }
 
 func (e *Env) publish(c Contents) *pinnedContents {

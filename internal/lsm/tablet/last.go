@@ -17,7 +17,7 @@ import (
 func (v *View) LateBufferedRows(ctx context.Context, ranges []keys.Range) [][]byte {
 	rows := make([][]byte, len(ranges))
 	for i := range slices.Backward(v.buffers) {
-		v.buffers[i].LateRows(ranges, rows, ScanOptions{Reverse: true, Account: charge.Of(ctx)})
+		v.buffers[i].LateRows(ranges, rows, ScanOptions{Reverse: true, Rows: 1, Account: charge.Of(ctx)})
 	}
 	return rows
 }

@@ -397,18 +397,18 @@ func (h *history) alter() {
 }
 
 // cutOut drops a range as cluster version 1 did, whose catalog rows still open. Slices with keys on both sides of r become two.
-func cutOut(c Contents, r keys.Range) Contents {
-	if r.Empty() {
-		return c
-	}
-	return c.withSlices(cut(c.Slices, keys.Set{{}}.Without(r)...))
+func cutOut(c Contents, ranges ...keys.Range) Contents {
+	return c.withSlices(cut(c.Slices, keys.Set{{}}.Without(ranges...)...))
 }
 
 func (h *history) dropRange() {
-	r := h.keyRange()
-	maps.DeleteFunc(h.model, func(row string, _ []cell.Cell) bool { return r.Contains([]byte(row)) })
+	ranges := []keys.Range{h.keyRange()}
+	for range pick(h, 0, 0, 1, 3) {
+		ranges = append(ranges, h.keyRange().Intersect(h.keyRange()))
+	}
+	maps.DeleteFunc(h.model, func(row string, _ []cell.Cell) bool { return keys.NewSet(ranges...).Contains([]byte(row)) })
 	for _, t := range h.tablets {
-		t.Install(pick(h, Contents.Without, Contents.Without, cutOut)(h.stop(t), r), nil)
+		t.Install(pick(h, Contents.Without, Contents.Without, cutOut)(h.stop(t), ranges...), nil)
 	}
 }
 
@@ -439,7 +439,7 @@ func (h *history) compare(v *View, m model, set keys.Set, reverse bool) {
 		return b.Misses(c.Timestamp, c.Timestamp) || !b.Columns.Contains(cell.ColumnKey(c.Family, c.Qualifier))
 	}
 	var got []cell.Cell
-	h.each(v.Scan(h.Context(), set, ScanOptions{Reverse: reverse, Wanted: &b}), func(c *cell.Cell) { got = append(got, c.Clone()) })
+	h.each(v.Scan(h.Context(), set, ScanOptions{Reverse: reverse, Wanted: &b, Rows: len(set) % 3}), func(c *cell.Cell) { got = append(got, c.Clone()) })
 	h.agree(slices.DeleteFunc(got, outside), slices.DeleteFunc(slices.Clone(want), outside), b, reverse)
 
 	h.agree(h.scanByMarks(v, set, reverse), want, "resumed at each mark", reverse)

@@ -64,7 +64,7 @@ func (c *overdueCursor) rankOf(one *cell.Cell) int {
 func (c *overdueCursor) Next() (block.Span, error) {
 	if c.stopped {
 		refusal := errs.New(errs.Busy, "a cell is due to expire, and this server has not heard from etcd that it has: if this lasts, see tern status")
-		refusal.RetryAfter = overdueRetry
+		refusal.RetryAfter, refusal.Scope, refusal.Tell = overdueRetry, errs.OfTablet, true
 		return block.Span{}, refusal
 	}
 	s, err := c.Cursor.Next()

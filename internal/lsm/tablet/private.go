@@ -91,8 +91,8 @@ func (v *View) stretchAt(row []byte) (around keys.Range, intact bool) {
 		return false
 	}
 	intact = within(v.t.r)
-	for i := range c.Drops {
-		intact = !within(c.Drops[i].Range) && intact
+	for _, dropped := range v.edition.droppedAround(row) {
+		intact = !within(dropped) && intact
 	}
 	for i := range c.Slices {
 		if within(c.Slices[i].Range) && c.Slices[i].Deletes > 0 {

@@ -2,10 +2,13 @@ package tablet
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/lsm/sstable"
 	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/block/blocktest"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/filter"
 	"github.com/terntables/tern/internal/model/keys"
@@ -121,5 +124,54 @@ func TestTheBlocksOfAWideRowInSeveralLayersAreSentAsStored(t *testing.T) {
 	s := r.answer(v, &wire.ReadRequest{Ranges: everything, Keeps: wire.MaxKeeps, Filter: &filter.Tree{Op: filter.TimeRange, Until: versions}})
 	if len(s.answer) != 2*versions || s.named != versions/500 {
 		t.Errorf("got %d cells, and %d parts that named an earlier block", len(s.answer), s.named)
+	}
+}
+
+func TestAReadOfSomeColumnsOfAWideRowTakesOnlyThoseFromEachLayer(t *testing.T) {
+	const width = 400
+	random, narrowed := testkit.Rand(t), 0
+	name := func() (family, qualifier string) {
+		return []string{"f", "ff"}[random.IntN(2)], fmt.Sprintf("%03d", random.IntN(width))
+	}
+	for trial := range 40 {
+		r := newRig(t, 1<<20)
+		tablet := Open(r.env, keys.Range{}, Contents{})
+		for layer := range 4 {
+			for range random.IntN(width) {
+				var cells []cell.Cell
+				for n, row := random.IntN(4), fmt.Sprint("r", random.IntN(3)); n >= 0; n-- {
+					family, qualifier := name()
+					if cells = append(cells, put(row, family, qualifier, random.Int64N(2), fmt.Sprint(layer))); trial%2 == 1 && random.IntN(300) == 0 {
+						cells = append(cells, cell.Cell{Row: []byte(row), Family: []byte(family), Kind: cell.DeleteFamily})
+					}
+				}
+				r.apply(tablet, cells...)
+			}
+			if layer < 2 {
+				r.flush(tablet)
+			} else if layer == 2 {
+				r.pack(tablet, r.pos|1)
+			}
+		}
+		v := tablet.View(Latest)
+		for range 10 {
+			family, qualifier := name()
+			start := cell.ColumnKey([]byte(family), []byte(qualifier))
+			wanted := cell.Bounds{Until: cell.Forever, Columns: []keys.Range{keys.Prefix(start[:len(start)-1]), {Start: start}, {End: start}}[random.IntN(3)]}
+			outside := func(c cell.Cell) bool { return !wanted.Columns.Contains(cell.ColumnKey(c.Family, c.Qualifier)) }
+			set := []keys.Set{everything, {keys.Single([]byte("r1"))}}[random.IntN(2)]
+			var got []cell.Cell
+			r.each(v.Scan(t.Context(), set, ScanOptions{Wanted: &wanted}), func(c *cell.Cell) { got = append(got, c.Clone()) })
+			if !slices.ContainsFunc(got, outside) {
+				narrowed++
+			}
+			if got, want := slices.DeleteFunc(got, outside), slices.DeleteFunc(r.scan(v, set, false), outside); !slices.EqualFunc(got, want, blocktest.Equal) {
+				t.Fatalf("columns %v of %v: got %d cells that are not the %d of the whole scan", wanted.Columns, set, len(got), len(want))
+			}
+		}
+		v.Close()
+	}
+	if narrowed < 20 {
+		t.Errorf("only %d reads yielded nothing but their columns", narrowed)
 	}
 }

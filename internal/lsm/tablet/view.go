@@ -132,7 +132,7 @@ func (v *View) Scan(ctx context.Context, set keys.Set, o ScanOptions) block.Curs
 	for i := range v.buffers {
 		v.buffers[i].ExpectScans(set)
 	}
-	o.Handover = new(sstable.Handover)
+	o.Handover = &sstable.Handover{Reverse: o.Reverse}
 	return &setCursor{left: set, options: o, open: open}
 }
 
@@ -220,7 +220,7 @@ func (v *View) layers(ctx context.Context, list []Slice, ruleVersion int, r keys
 			mergeiter.Options{Rules: v.edition.rules(ruleVersion-1, v.horizon), Reverse: o.Reverse, Account: o.Account, Patience: below.Patience})
 		layers = append(layers, mergeiter.Layer{Cursor: judged, Versions: true})
 	}
-	drops := dropsWithin(v.edition.Drops, r)
+	drops := v.edition.dropsWithin(r)
 	for i := earlier; i < len(list); i++ {
 		s := &list[i]
 		if s.Suffix.Excludes(r) || s.misses(o.Wanted) {
@@ -249,6 +249,11 @@ func (v *View) open(ctx context.Context, s *Slice, part keys.Range, drops []Drop
 
 func appendBuffers(layers []mergeiter.Layer, buffers []memtable.Snapshot, r keys.Range, o ScanOptions) []mergeiter.Layer {
 	for i := range buffers {
+		o := o
+		if o.Wanted != nil && o.Wanted.Versions > 0 && slices.ContainsFunc(buffers[i+1:], memtable.Snapshot.HasDeletes) {
+			o.Wanted = new(*o.Wanted)
+			o.Wanted.Versions = 0
+		}
 		layers = buffers[i].AppendLayers(layers, r, o)
 	}
 	return layers
@@ -278,7 +283,7 @@ func (s *setCursor) Next() (block.Span, error) {
 		} else {
 			s.left = s.left[1:]
 		}
-		s.options.Handover.Next = s.first()
+		s.options.Handover.Left = s.left
 		s.current = s.open(*r, s.options)
 	}
 }

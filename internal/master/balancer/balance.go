@@ -55,6 +55,7 @@ type Balancer struct {
 	// Only balance uses these.
 	loadShifted time.Time
 	trend       balance.Trend
+	history     balance.History
 	lastMoves   []balance.Move // Of its latest round.
 }
 
@@ -79,7 +80,7 @@ func (r *cooldownList) add(at wire.Location, rest time.Duration) {
 	if r.until == nil {
 		r.until = map[string]time.Time{}
 	}
-	r.until[string(wire.CatalogKey(at.Table, at.Range.Start))] = time.Now().Add(rest)
+	r.until[keyOf(at)] = time.Now().Add(rest)
 }
 
 func (r *cooldownList) prune() {
@@ -89,11 +90,13 @@ func (r *cooldownList) prune() {
 	maps.DeleteFunc(r.until, func(_ string, until time.Time) bool { return now.After(until) })
 }
 
-func (r *cooldownList) has(at wire.Location) bool {
+func (r *cooldownList) has(key string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Now().Before(r.until[string(wire.CatalogKey(at.Table, at.Range.Start))])
+	return time.Now().Before(r.until[key])
 }
+
+func keyOf(at wire.Location) string { return string(wire.CatalogKey(at.Table, at.Range.Start)) }
 
 // weigh publishes the servers' mean load, by which they cut hot tablets. It does not wait for a round of moves.
 func (b *Balancer) weigh(context.Context) error {
@@ -118,10 +121,12 @@ func (b *Balancer) balance(ctx context.Context) error {
 		report := m.Report()
 		total += report.Weight.Load
 		steady = steady && m.Incoming.Load() == 0
-		servers[i].Weight, servers[i].Full = report.Weight, report.Load.Throttled > 0
+		s := &servers[i]
+		s.Name, s.Weight, s.Full = m.Name, report.Weight, report.Load.Throttled > 0
 		for _, offer := range report.Movable {
-			if !b.resting.has(offer.At) {
-				servers[i].Movable, offers[i] = append(servers[i].Movable, offer.Weight), append(offers[i], offer)
+			s.Hot += offer.Weight.HotLoad()
+			if key := keyOf(offer.At); !b.resting.has(key) {
+				s.Movable, s.Keys, offers[i] = append(s.Movable, offer.Weight), append(s.Keys, key), append(offers[i], offer)
 			}
 		}
 	}
@@ -134,7 +139,9 @@ func (b *Balancer) balance(ctx context.Context) error {
 	if b.trend.Misleads(time.Now(), total) {
 		return backoff.Sleep(ctx, b.serverMgr.ReportEvery()-servermgr.PollEvery)
 	}
+	b.history.Discount(time.Now(), servers)
 	moves := balance.Moves(servers, movesPerServer*len(servers), b.lastMoves)
+	b.history.Moved(servers, moves)
 	forLoad := len(moves) > 0 && moves[0].ForLoad
 	if forLoad || slices.ContainsFunc(servers, func(s balance.Server) bool { return s.Full }) {
 		b.loadShifted = time.Now()

@@ -13,6 +13,8 @@
 //  3. Ask the servers which of those an unfinished read still uses.
 //  4. See that the commits which freed the rest are not only in the catalog's log, which a person may give up.
 //
+// The proof holds for any list, so step 1 leaves out most files of a large volume: see sift. A file that is left out by mistake only stays longer.
+//
 // Any failure but that of a delete ends the round: doubt is never absence. After the masters have been recovered from one
 // folder, their records may lack files that are needed, so no round begins until a person says so.
 package filegc
@@ -23,7 +25,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +37,8 @@ import (
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/lsm/compaction"
+	"github.com/terntables/tern/internal/lsm/sstable"
+	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -45,6 +51,7 @@ import (
 	"github.com/terntables/tern/internal/storage/replication"
 	"github.com/terntables/tern/internal/storage/s3"
 	"github.com/terntables/tern/internal/storage/storefmt"
+	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/internal/storage/wal"
 )
 
@@ -70,13 +77,10 @@ const (
 
 // Config is what a collector knows of its master.
 type Config struct {
-	Pause time.Duration // The least time between two rounds.
-	Boot  registry.Boot
-	Hold  time.Duration // See DefaultHold.
-	// Compactions counts the tables that have been compacted on request.
-	Compactions func() int64
-	// Purged is told that no shared file holds what so many of those have removed.
-	Purged func(ctx context.Context, compactions int64) error
+	Pause    time.Duration // The least time between two rounds.
+	Boot     registry.Boot
+	Hold     time.Duration // See DefaultHold.
+	SiftFrom int           // See DefaultSiftFrom.
 }
 
 // Collector is safe for concurrent use.
@@ -101,16 +105,18 @@ type Collector struct {
 	condemned map[ids.File]time.Time
 	// writers has what the servers of this term have last said of their files' names. Only collect uses it.
 	writers map[ids.Incarnation]*control.WritingReply
-	// purging has the shared files that may hold what a requested compaction has removed, as of purgedAfter of those. Only collect uses them.
-	purging     map[ids.File]bool
-	purgedAfter int64
+	purging sync.Mutex // Guards purges.
+	purges  purges     // Oldest first. A round takes out those that are over.
+	// sieve is from the latest survey, if there has been one. Only collect uses these.
+	sieve  replication.Sieve
+	rounds uint32
 }
 
 // Start collects for the rest of the term, with at least a pause between two rounds.
 func Start(term *lead.Term, servers *servermgr.Manager, k *replication.Manager, config Config) *Collector {
 	c := &Collector{Term: term, Config: config, began: time.Now(), serverMgr: servers, replicationMgr: k,
-		heard: map[heardFrom]bool{}, condemned: map[ids.File]time.Time{}, purging: map[ids.File]bool{}}
-	c.writers = map[ids.Incarnation]*control.WritingReply{}
+		heard: map[heardFrom]bool{}, condemned: map[ids.File]time.Time{}}
+	c.writers, c.rounds = map[ids.Incarnation]*control.WritingReply{}, rand.Uint32() // Terms may be short.
 	c.last.Store(new(wire.Collection))
 	c.Repeat("collecting garbage", c.Pause, c.collect)
 	c.Repeat("looking for a clone of the cluster", c.Pause, func(ctx context.Context) error { // A round may be held, or rest for minutes.
@@ -187,12 +193,17 @@ func (c *Collector) collect(ctx context.Context) error {
 	var rest time.Duration
 	var leftOver error
 	hold := &holding{held: map[ids.File]int64{}}
-	compactions := c.Compactions()
-	for _, span := range c.replicationMgr.Spans(ctx) {
+	purges := c.purgesOfRound()
+	sieve, err := c.sift(ctx)
+	if err != nil {
+		return err
+	}
+	for _, span := range c.replicationMgr.Spans(ctx, sieve) {
 		_ = backoff.Sleep(ctx, rest) // If ctx has ended, the next step says so.
 		began := time.Now()
-		err := c.collectSpan(ctx, span, &round, hold, compactions > c.purgedAfter)
+		err := c.collectSpan(ctx, span, &round, hold, purges)
 		if errors.Is(err, files.ErrMayBeCopy) { // The status says so. The spans of the bucket come last.
+			purges.missed(err)
 			hold.dueLeft = true // For all that this round can tell.
 			break
 		} else if errors.Is(err, replication.ErrLeftOver) {
@@ -207,16 +218,14 @@ func (c *Collector) collect(ctx context.Context) error {
 		round.HeldBytes, round.HeldFor = round.HeldBytes+size, hold.Left
 	}
 	c.last.Store(&round)
-	if c.purgedAfter = compactions; len(c.purging) == 0 {
-		leftOver = cmp.Or(leftOver, c.Purged(ctx, compactions))
-	}
+	purges.endRound(len(sieve) > 0)
 	return cmp.Or(c.listDue(ctx, hold), backoff.Sleep(ctx, rest), leftOver)
 }
 
-func (c *Collector) collectSpan(ctx context.Context, span replication.Span, round *wire.Collection, hold *holding, compacted bool) error {
+func (c *Collector) collectSpan(ctx context.Context, span replication.Span, round *wire.Collection, hold *holding, purges purges) error {
 	view := c.Files.View()
-	listed, sizes, err := c.replicationMgr.List(ctx, span)
-	marked := time.Now()
+	listing, err := c.replicationMgr.List(ctx, span)
+	sizes, marked := listing.Sizes, time.Now()
 	var holdKnown bool
 	if err == nil && span.InBucket() {
 		if holdKnown, err = c.readHold(ctx, hold); err == nil {
@@ -231,24 +240,35 @@ func (c *Collector) collectSpan(ctx context.Context, span replication.Span, roun
 		return err
 	}
 	writing := c.askWriters(ctx, membership)
-	candidates := settledFiles(listed, membership, writing)
+	candidates := settledFiles(listing.Files, membership, writing)
 
-	needed, err := c.survey(ctx, membership, span)
+	var next replication.Sieve
+	if span.First == 0 { // Once in a round.
+		next = c.replicationMgr.NewSieve(ctx, c.SiftFrom)
+	}
+	wanted := func(f ids.File) bool {
+		_, listed := sizes[f]
+		return listed || span.ListsAll(f.Volume) || span.Contains(f) && purges.has(f)
+	}
+	needed, err := c.survey(ctx, membership, wanted, addTo(next), purges.beginSpan(span, wanted))
 	if err != nil {
 		return err
+	}
+	if next != nil {
+		c.sieve = next
 	}
 	if err := c.serverMgr.RowsStand(membership); err != nil {
 		return err
 	}
 	c.noteLosses(span, sizes, needed.files)
 	c.replicationMgr.NoteNeeded(view, span, maps.Keys(needed.files))
-	c.notePurges(span, sizes, needed, compacted)
+	purges.noteSpan(ctx, span, listing, needed, sstable.NewCache(c.Files, 0))
 	candidates = slices.DeleteFunc(candidates, func(f ids.File) bool {
 		_, live := needed.files[f]
 		return live || membership.Sealed[f.Writer] && needed.owners[f.Writer]
 	})
 
-	unused, err := c.unused(ctx, candidates, c.sparseFiles(span, sizes, needed))
+	unused, err := c.unused(ctx, candidates, c.sparseFiles(span, sizes, needed, purges))
 	if err == nil && span.InBucket() {
 		if c.noteWriters(hold.Hold, membership.Unsealed, writing); holdKnown {
 			c.holdBack(hold, unused, sizes)
@@ -262,15 +282,15 @@ func (c *Collector) collectSpan(ctx context.Context, span replication.Span, roun
 		err = c.secureRows(ctx, needed)
 	}
 	if err == nil && len(unused) > 0 {
-		err = c.replicationMgr.Delete(ctx, unused)
+		if err = c.replicationMgr.Delete(ctx, unused); err == nil {
+			purges.noteDeleted(unused)
+		}
 	}
 	if err != nil && !errors.Is(err, replication.ErrLeftOver) {
 		return err
 	}
-	round.Tablets, round.Files, round.Deleted = needed.tablets, round.Files+len(sizes), round.Deleted+len(unused)
-	for _, size := range sizes {
-		round.Bytes += size
-	}
+	round.Tablets, round.Listed, round.Deleted = needed.tablets, round.Listed+len(sizes), round.Deleted+len(unused)
+	round.Files, round.Bytes = round.Files+listing.Count, round.Bytes+listing.Bytes
 	return cmp.Or(c.forgetLogs(ctx, membership, writing, needed), err)
 }
 
@@ -312,9 +332,15 @@ func settledFiles(listed []ids.File, membership servermgr.Membership, writing []
 	})
 }
 
+// visitor is shown each row of a survey.
+type visitor func(*schema.Table, *tablet.Contents)
+
 // survey is what a scan of the whole catalog found to be needed.
 type survey struct {
-	files   map[ids.File]int64       // Of one span of volumes, with the bytes that slices have in each.
+	wanted func(ids.File) bool
+	visits []visitor
+
+	files   map[ids.File]int64       // Those that are wanted, with the bytes that slices have in each.
 	named   map[ids.Incarnation]bool // As an owner, or as the writer of a log to replay.
 	owners  map[ids.Incarnation]bool // Only an owner can commit a file. The recovery of its log may need that file's room.
 	orphans bool
@@ -323,14 +349,14 @@ type survey struct {
 	coverage compaction.Coverage // Of the same files, by tables only.
 }
 
-// survey covers every key of all tables, or fails.
-func (c *Collector) survey(ctx context.Context, membership servermgr.Membership, span replication.Span) (survey, error) {
-	s := survey{files: map[ids.File]int64{}, named: map[ids.Incarnation]bool{}, owners: map[ids.Incarnation]bool{}}
+// survey covers every key of all tables, or fails. It visits every row, and remembers the files that are wanted.
+func (c *Collector) survey(ctx context.Context, membership servermgr.Membership, wanted func(ids.File) bool, visits ...visitor) (survey, error) {
+	s := survey{wanted: wanted, visits: visits, files: map[ids.File]int64{}, named: map[ids.Incarnation]bool{}, owners: map[ids.Incarnation]bool{}}
 	s.coverage = compaction.Coverage{}
 	surveyed, later := map[ids.Table]bool{}, new(laterBackups)
 	tables, err := c.Catalog.Tables(ctx, registry.Ready, registry.Kept)
 	for err == nil && len(tables) > 0 {
-		if err := c.scan(ctx, tables, membership, span, &s); err != nil {
+		if err := c.scan(ctx, tables, membership, &s); err != nil {
 			return s, err
 		}
 		for _, table := range tables {
@@ -342,18 +368,22 @@ func (c *Collector) survey(ctx context.Context, membership servermgr.Membership,
 }
 
 // scan adds some tables to a survey.
-func (c *Collector) scan(ctx context.Context, tables []schema.Table, membership servermgr.Membership, span replication.Span, s *survey) error {
+func (c *Collector) scan(ctx context.Context, tables []schema.Table, membership servermgr.Membership, s *survey) error {
 	watermark := c.Time.Record().Time()
 	for _, table := range tables {
-		for row, err := range c.Catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{}) {
+		for row, err := range c.Catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{Bulk: true}) {
 			if err != nil {
 				if c.Catalog.Dropped(ctx, table, err) {
 					break
 				}
 				return err
 			}
-			for _, slice := range row.Contents.Slices {
-				if file := slice.Section.File; span.Contains(file) {
+			for _, visit := range s.visits {
+				visit(&table, &row.Contents)
+			}
+			for i := range row.Contents.Slices {
+				slice := &row.Contents.Slices[i]
+				if file := slice.Section.File; s.wanted(file) {
 					if s.files[file] += slice.Bytes; table.IsBackup() {
 						s.files[file] = pinnedBytes
 					}
@@ -362,7 +392,7 @@ func (c *Collector) scan(ctx context.Context, tables []schema.Table, membership 
 			if table.IsBackup() {
 				continue
 			}
-			s.coverage.Add(row.Contents, watermark, span.Contains)
+			s.coverage.Add(row.Contents, watermark, s.wanted)
 			s.named[row.Owner.Incarnation], s.named[row.Replay.Writer] = true, true
 			s.owners[row.Owner.Incarnation] = true
 			if _, owned := slices.BinarySearch(membership.Unsealed, row.Owner.Incarnation); !owned {
@@ -444,22 +474,9 @@ func sourceOf(clone registry.Table) string {
 	return clone.Backup.Table
 }
 
-// notePurges brings c.purging up to date. Nothing records whose a dead section was, so after a compaction every file with one counts.
-func (c *Collector) notePurges(span replication.Span, sizes map[ids.File]int64, needed survey, compacted bool) {
-	maps.DeleteFunc(c.purging, func(f ids.File, _ bool) bool {
-		_, live := needed.files[f]
-		return span.Contains(f) && !live
-	})
-	for file, size := range sizes {
-		if compacted && needed.coverage.Deserted(file, size-storefmt.TrailerBytes) {
-			c.purging[file] = true
-		}
-	}
-}
-
 // sparseFiles returns those that a few slices keep from being deleted. One that has held dead
 // rows for too long is reported to have nothing live, so that busy tablets leave it too.
-func (c *Collector) sparseFiles(span replication.Span, sizes map[ids.File]int64, needed survey) map[ids.File]compaction.Sparse {
+func (c *Collector) sparseFiles(span replication.Span, sizes map[ids.File]int64, needed survey, purges purges) map[ids.File]compaction.Sparse {
 	sparse := map[ids.File]compaction.Sparse{}
 	if c.Files.View().Full && !span.InBucket() {
 		for _, s := range compaction.ToMakeRoom(sizes, needed.files, c.replicationMgr.WorkingRoom()) {
@@ -468,8 +485,8 @@ func (c *Collector) sparseFiles(span replication.Span, sizes map[ids.File]int64,
 		return sparse
 	}
 	for file, live := range needed.files {
-		if live < pinnedBytes && (c.purging[file] || needed.coverage.Overdue(file, sizes[file]-storefmt.TrailerBytes)) {
-			sparse[file] = compaction.Sparse{File: file, Purge: c.purging[file]}
+		if purged := purges.has(file); purged || live < pinnedBytes && needed.coverage.Overdue(file, sizes[file]-storefmt.TrailerBytes) {
+			sparse[file] = compaction.Sparse{File: file, Purge: purged}
 		} else if s, ok := compaction.IsSparse(file, sizes[file], live); ok {
 			sparse[file] = s
 		}
@@ -478,7 +495,7 @@ func (c *Collector) sparseFiles(span replication.Span, sizes map[ids.File]int64,
 }
 
 // unused returns the candidates that no server may read, and tells each server which
-// of its files are sparse. No message has more files than one server uses.
+// of its files are sparse. No answer has more files than one server uses.
 func (c *Collector) unused(ctx context.Context, candidates []ids.File, sparse map[ids.File]compaction.Sparse) ([]ids.File, error) {
 	if len(candidates)+len(sparse) == 0 {
 		return nil, nil
@@ -489,11 +506,16 @@ func (c *Collector) unused(ctx context.Context, candidates []ids.File, sparse ma
 	}
 	servers = slices.DeleteFunc(servers, func(s registry.Server) bool { return s.Use == registry.Unused }) // They can claim no row that names a candidate.
 	used := map[ids.File]*atomic.Bool{}
+	asked := storerpc.NewFilter(len(candidates) + len(sparse))
 	for _, f := range candidates {
 		used[f] = new(atomic.Bool)
+		asked.Add(storerpc.Hash(f, 0))
+	}
+	for f := range sparse {
+		asked.Add(storerpc.Hash(f, 0))
 	}
 	err = parallel.Try(ctx, lead.CallsAtOnce, servers, func(ctx context.Context, s registry.Server) error {
-		files, err := servermgr.Ask(ctx, c.serverMgr, s.Incarnation, control.InUse, rpc.None{})
+		files, err := servermgr.Ask(ctx, c.serverMgr, s.Incarnation, control.InUse, asked)
 		if err != nil {
 			return err
 		}
@@ -534,7 +556,7 @@ func (c *Collector) secureRows(ctx context.Context, needed survey) error {
 	return nil
 }
 
-// forgetLogs drops the logs of the sealed incarnations that no row names, and that no late claim can put into one.
+// forgetLogs drops the logs of the sealed incarnations that no row names, that no stream needs, and that no late claim can put into one.
 // Such a claim could land on an orphan, or on a tablet whose owner had offered it and has yet to settle that.
 // An offer made after askWriters does no harm: its receiver was fenced by then, and so sends no claim.
 func (c *Collector) forgetLogs(ctx context.Context, membership servermgr.Membership, writing []*control.WritingReply, needed survey) error {
@@ -552,6 +574,11 @@ func (c *Collector) forgetLogs(ctx context.Context, membership servermgr.Members
 	forgot := false
 	for id := range membership.Sealed {
 		if anyMayClaim || offered[id] || needed.named[id] {
+			continue
+		}
+		if awaits, err := c.Registry.AwaitsDrain(ctx, id); err != nil {
+			return err
+		} else if awaits {
 			continue
 		}
 		if !forgot { // The commits that took the tablets off this log must outlive it.

@@ -18,6 +18,17 @@ type losses struct {
 	twice map[ids.File]bool // For each such file, whether it was so in the round before too. Guarded by mu.
 }
 
+// volumes returns those that have such a file.
+func (l *losses) volumes() map[ids.Volume]bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	volumes := map[ids.Volume]bool{}
+	for f := range l.twice {
+		volumes[f.Volume] = true
+	}
+	return volumes
+}
+
 func (c *Collector) noteLosses(span replication.Span, sizes, needed map[ids.File]int64) {
 	c.lost.mu.Lock()
 	before := c.lost.twice // Never modified, and replaced only here.

@@ -79,6 +79,20 @@ func Within(ctx, other context.Context) (context.Context, context.CancelFunc) {
 	return ctx, func() { stop(); cancel() }
 }
 
+// Persist tries until it succeeds, ever less often: it is for what may take an hour, or a person. It tells waits of each outcome.
+func Persist(ctx context.Context, waits func(error), try func() error) error {
+	const first, longest = 250 * time.Millisecond, time.Minute
+	for began := time.Now(); ; {
+		err := try()
+		if waits(err); err == nil {
+			return nil
+		}
+		if err := backoff.Sleep(ctx, min(max(first, time.Since(began)/4), longest)); err != nil {
+			return err
+		}
+	}
+}
+
 // Halfway turns the failure of something that has begun into an unknown outcome.
 // What refused one step, such as a file that is not found, has not refused the whole.
 func Halfway(err error) error {

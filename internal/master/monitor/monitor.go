@@ -20,25 +20,23 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/ids"
-	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/observe/event"
 	"github.com/terntables/tern/internal/observe/heat"
 	"github.com/terntables/tern/internal/observe/metrics"
+	"github.com/terntables/tern/internal/observe/top"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
 const (
-	// Looks are a second apart, or more if that would be over 200 calls a second.
+	// Looks are a second apart, or more if they would take in over 200 servers a second.
 	shortestPause  = time.Second
 	pausePerServer = 5 * time.Millisecond
-	// callTimeout is how long a frozen server may hold up a look, and maxCalls how many
-	// servers are asked at once.
+	// callTimeout is how long a frozen server may hold up an answer.
 	callTimeout = time.Second
-	maxCalls    = 64
 	// Moments is how many are kept at each scale.
 	Moments = 120
 	// repairsRest outlasts the pause between two rounds of one long repair.
@@ -55,6 +53,7 @@ type Config struct {
 	Pool    *rpc.Pool
 	Catalog *catalog.Client
 	Servers func() []registry.Server
+	Pulse   func(ids.Incarnation) *control.Pulse        // As servermgr.Manager.TakePulse.
 	Status  func(context.Context) (*wire.Status, error) // It should ask no node.
 	Events  *event.Log                                  // Taps Log.
 	Log     *slog.Logger
@@ -78,6 +77,7 @@ type sight struct {
 	recoveries []Recovery
 	mostOwed   int // During the present spell of repairs.
 	past       [len(scales)][]*moment
+	busiest    []top.Report // At each of the latest looks.
 }
 
 type moment struct {
@@ -119,7 +119,8 @@ func (w *Watcher) Look(ctx context.Context) (err error) {
 	if next.tables, err = w.tableNames(ctx); err != nil {
 		return err
 	}
-	now, replays := w.takePulses(ctx, next.tables)
+	now, replays, busiest := w.takePulses(next.tables)
+	next.busiest = withLook(last.busiest, busiest)
 	for _, s := range next.status.Servers {
 		now.WritesPerS += s.WritesPerS
 		now.ReadsPerS += s.ReadsPerS
@@ -161,23 +162,17 @@ func ask[Request, Reply any](ctx context.Context, w *Watcher, server wire.Owner,
 }
 
 // takePulses passes over the servers that do not answer: the status tells of those.
-func (w *Watcher) takePulses(ctx context.Context, tables map[ids.Table]string) (*moment, map[ids.Incarnation]Recovery) {
+func (w *Watcher) takePulses(tables map[ids.Table]string) (_ *moment, _ map[ids.Incarnation]Recovery, busiest []top.Report) {
 	servers := w.Servers()
-	answers := make([]*control.Pulse, len(servers))
-	parallel.Each(maxCalls, servers, func(i int, s registry.Server) {
-		mark := cmp.Or(w.pulses[s.Incarnation], new(control.Pulse)).Mark
-		answers[i], _ = ask(ctx, w, wire.Owner{Incarnation: s.Incarnation, Addr: s.Addr}, control.TakePulse, mark)
-	})
-
 	var writes, reads metrics.Times
 	samples := make([]heat.Band, 0, len(servers)*heat.SampleSize)
 	pulses, replays := map[ids.Incarnation]*control.Pulse{}, map[ids.Incarnation]Recovery{}
-	for i, s := range servers {
-		before, p := w.pulses[s.Incarnation], answers[i]
+	for _, s := range servers {
+		before, p := w.pulses[s.Incarnation], w.Pulse(s.Incarnation)
 		if pulses[s.Incarnation] = before; p == nil {
 			continue
 		}
-		pulses[s.Incarnation] = &control.Pulse{Writes: p.Writes, Reads: p.Reads, Mark: p.Mark}
+		pulses[s.Incarnation] = &control.Pulse{Writes: p.Writes, Reads: p.Reads}
 		if before != nil {
 			writes.AddChange(before.Writes, p.Writes)
 			reads.AddChange(before.Reads, p.Reads)
@@ -186,6 +181,10 @@ func (w *Watcher) takePulses(ctx context.Context, tables map[ids.Table]string) (
 			band.Server = s.Name
 			samples = append(samples, band)
 		}
+		for i := range p.Busiest.Tablets {
+			p.Busiest.Tablets[i].Key.Server = s.Name
+		}
+		busiest = append(busiest, p.Busiest)
 		for _, e := range p.Events {
 			e.Table = cmp.Or(e.Table, tables[e.TableID])
 			w.Events.Add(e)
@@ -199,7 +198,7 @@ func (w *Watcher) takePulses(ctx context.Context, tables map[ids.Table]string) (
 	return &moment{heat: heat.Condense(samples), Rates: Rates{
 		Time:     time.Now().UnixMilli(),
 		WriteP50: writes.Quantile(.5), WriteP99: writes.Quantile(.99), ReadP50: reads.Quantile(.5), ReadP99: reads.Quantile(.99),
-	}}, replays
+	}}, replays, busiest
 }
 
 // recoveries names the dead servers whose logs are being replayed.

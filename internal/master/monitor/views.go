@@ -3,7 +3,6 @@ package monitor
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -172,7 +171,7 @@ func (w *Watcher) Heat(_ context.Context, q *Query) (*Heat, error) {
 // place takes a key of the catalog apart.
 func (s *sight) place(key []byte) Place {
 	id, row := wire.SplitCatalogKey(key)
-	return Place{Table: cmp.Or(s.tables[id], fmt.Sprintf("(dropped %d)", id)), Key: keys.Escape(row)}
+	return Place{Table: s.tableName(id), Key: keys.Escape(row)}
 }
 
 // Events is a page of the event log.

@@ -38,6 +38,9 @@ func (m *Manager) AcceptLoss(ctx context.Context, url string) error {
 		if err := m.AsLeader.DoubtOffsets(ctx, func(id ids.Table) bool { return slices.Contains(restored, id) }); err != nil {
 			return lead.Halfway(err)
 		}
+		if err := m.AsLeader.BreakStreams(ctx, "tern accept-loss gave up a part of an off-site copy"); err != nil {
+			return lead.Halfway(err)
+		}
 		err = m.AsLeader.ChangeSource(ctx, source.Volume, func(s *registry.Source) {
 			s.GivenUp = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.GivenUp, lost))))
 		})

@@ -301,7 +301,7 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.claimed = map[ids.Volume]offsite.Source{}
-	atStart, err := r.Registry.TablesAt(ctx, registry.Ready)
+	atStart, err := r.copiedTables(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -316,7 +316,7 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 			return nil, err
 		}
 		parts = slices.DeleteFunc(parts, r.namesBarred)
-		tables, err := r.Registry.TablesAt(ctx, registry.Ready) // After the parts, so that no row is ahead of its table.
+		tables, err := r.copiedTables(ctx) // After the parts, so that no row is ahead of its table.
 		if err != nil {
 			return nil, cmp.Or(why, err)
 		}
@@ -334,6 +334,16 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 			return nil, why
 		}
 	}
+}
+
+// copiedTables returns the definitions that a point is to have. It has no change stream, and no replica that is half copied.
+func (r *round) copiedTables(ctx context.Context) ([]schema.Table, error) {
+	tables, err := r.Registry.TablesAt(ctx, registry.Ready)
+	tables = slices.DeleteFunc(tables, func(t schema.Table) bool { return t.IsHidden() || t.Access().Seeding })
+	for i := range tables {
+		tables[i] = tables[i].ForCopy()
+	}
+	return tables, err
 }
 
 // awaitAnswers returns when no call is open, or after slowServerWait.

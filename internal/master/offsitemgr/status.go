@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/cluster/offsite"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
@@ -95,6 +96,26 @@ func (m *Manager) Status(ctx context.Context, _ *rpc.None) (*wire.OffsiteStatus,
 		})
 	}
 	return s, nil
+}
+
+// Oldest returns the URL of the cluster's copy, if it has had one, and a time before which the copy holds nothing of what the tables were.
+// That is zero if the bucket does not say soon, or if a point is pinned.
+func (m *Manager) Oldest(ctx context.Context) (url string, micros int64, _ error) {
+	const timeout = 5 * time.Second
+	record, err := m.readRecord(ctx)
+	if err != nil || record.URL == "" {
+		return "", 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if folder, err := offsite.Open(m.Files, record.URL); err == nil {
+		pins, err1 := folder.Pins(ctx)
+		points, err2 := pointsBefore(ctx, folder, math.MaxUint64)
+		if err1 == nil && err2 == nil && len(pins) == 0 && len(points) > 0 {
+			micros = points[0].Ended - collectEvery(record.Settings).Microseconds() // Objects may outlast their points by a pass.
+		}
+	}
+	return record.URL, micros, nil
 }
 
 // AddTo adds notes to the cluster's status. They name no row key, since a monitor's token may read them.

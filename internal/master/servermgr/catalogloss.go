@@ -156,7 +156,7 @@ func (sm *Manager) fenceAll(membership Membership) error {
 		})
 		for _, id := range left {
 			if m := sm.Find(id); m != nil {
-				sm.Evict(m, "tern accept-loss gave up the end of the catalog's log")
+				sm.Evict(sm.Ctx, m, "tern accept-loss gave up the end of the catalog's log")
 			}
 		}
 		if len(left) > 0 {

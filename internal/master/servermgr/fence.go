@@ -15,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
@@ -58,10 +59,12 @@ func (c Membership) gone(id ids.Incarnation) bool {
 	return id == 0 || id.Imported() || c.Sealed[id] || !unsealed && c.registry.FromEarlierGeneration(uint64(id))
 }
 
-// Evict ends a member's lease, so that it is fenced and its logs are sealed.
-func (sm *Manager) Evict(m *Member, why string) {
+// Evict ends a member's lease, so that it is fenced and its logs are sealed. It tries until ctx ends.
+func (sm *Manager) Evict(ctx context.Context, m *Member, why string) {
 	sm.deaths.ordered.Store(m.Incarnation, why)
-	_ = backoff.Until(m.ctx, func() error { return sm.Registry.Evict(m.ctx, m.Server) }) // Success ends that context.
+	ctx, cancel := lead.Within(ctx, m.ctx) // Success ends that context.
+	defer cancel()
+	_ = backoff.Until(ctx, func() error { return sm.Registry.Evict(ctx, m.Server) })
 }
 
 // fenceDeadServers seals every incarnation that has lost its lease.
@@ -142,6 +145,7 @@ func (sm *Manager) fenceAndSeal(in registry.Incarnation) error {
 	if err == nil {
 		sm.Log.Info("fenced a server that has lost its lease", "event", "fence", "server", in.Name, "incarnation", in.ID,
 			"took", time.Since(began).Round(time.Millisecond), "why", sm.deaths.fenced(in))
+		sm.Sealed.Raise()
 		sm.News.Raise()
 	}
 	return err
@@ -240,7 +244,10 @@ func (sm *Manager) AcceptLoss(ctx context.Context, request *wire.NodeName) (*rpc
 	return nil, nil
 }
 
-// doubtOffsets takes every table to be affected, since the catalog that says whose rows a log had may be what is lost.
+// doubtOffsets also ends the change streams. It takes every table to be affected, since the catalog that says whose rows a log had may be what is lost.
 func (sm *Manager) doubtOffsets(ctx context.Context) error {
+	if err := sm.AsLeader.BreakStreams(ctx, "tern accept-loss gave up a part of a log"); err != nil {
+		return err
+	}
 	return sm.AsLeader.DoubtOffsets(ctx, func(ids.Table) bool { return true })
 }

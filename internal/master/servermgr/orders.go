@@ -1,7 +1,6 @@
 package servermgr
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -40,6 +40,33 @@ func Ask[Request, Reply any](ctx context.Context, sm *Manager, id ids.Incarnatio
 	return method.Call(ctx, sm.Pool, m.Addr, call)
 }
 
+// AskAll asks every incarnation that has had a tablet, and has not been sealed. It fails unless they all answer.
+func AskAll[Request, Reply any](ctx context.Context, sm *Manager, method rpc.Method[control.For[Request], Reply], request Request,
+) (map[ids.Incarnation]*Reply, error) {
+	const timeout = 10 * time.Second
+	membership, err := sm.ReadMembership(ctx)
+	if err != nil {
+		return nil, err
+	}
+	all, err := sm.WithoutUnused(ctx, membership.Unsealed)
+	if err != nil {
+		return nil, err
+	}
+	replies, failures := make([]*Reply, len(all)), make([]error, len(all))
+	parallel.Each(lead.CallsAtOnce, all, func(i int, id ids.Incarnation) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		replies[i], failures[i] = Ask(ctx, sm, id, method, request)
+	})
+	byID := map[ids.Incarnation]*Reply{}
+	for i, id := range all {
+		if byID[id] = replies[i]; failures[i] != nil {
+			return nil, fmt.Errorf("incarnation %d: %w", id, failures[i])
+		}
+	}
+	return byID, nil
+}
+
 // Order sends an order to the owners of some rows of one table, which are in key
 // order, and returns the rows for which it is not known to have been carried out.
 // Its error is of the unknown kind if any server may have done more than it said.
@@ -64,11 +91,12 @@ func (sm *Manager) order(ctx context.Context, rows []catalog.Row, order control.
 		calls.SetLimit(lead.CallsAtOnce)
 	}
 	for owner, indexes := range byOwner {
+		order, own := order, []keys.Range(nil)
 		order.Tablets = nil
 		for _, i := range indexes {
-			order.Tablets = append(order.Tablets, rows[i].Location)
+			order.Tablets, own = append(order.Tablets, rows[i].Location), append(own, order.Rows.Overlapping(rows[i].Range)...)
 		}
-		order := order
+		order.Rows = keys.NewSet(own...)
 		calls.Go(func() error {
 			reply, err := sm.send(ctx, owner, order)
 			mu.Lock()
@@ -128,14 +156,18 @@ type Stopped struct {
 
 func (*Stopped) Error() string { return "the drop's time is up" }
 
-// OrderAll has an order carried out for every key of a range, whatever happens
+// OrderAll is OrderSet for one range.
+func (sm *Manager) OrderAll(ctx context.Context, table ids.Table, within keys.Range, order control.Order) (keys.Set, error) {
+	return sm.OrderSet(ctx, table, keys.Set{within}, order)
+}
+
+// OrderSet has an order carried out for every key of a set that is not empty, whatever happens
 // to the tablets meanwhile. If it fails, it returns the keys that may be left.
 //
 // A drop of rows passes over the tablets in which it has been overtaken, and returns their keys with no error.
 // The servers judge that, range by range. If one cannot, or refuses, the tablet's highest ticket decides, which cannot rise within an epoch.
 // It also passes over those that were altered since its Version, which the servers do check again.
-func (sm *Manager) OrderAll(ctx context.Context, table ids.Table, within keys.Range, order control.Order) (keys.Set, error) {
-	todo := keys.Set{within}
+func (sm *Manager) OrderSet(ctx context.Context, table ids.Table, todo keys.Set, order control.Order) (keys.Set, error) {
 	order.ByRange = order.Ticket != 0
 	var overtaken []keys.Range
 	progressed, overdue := false, false
@@ -146,22 +178,16 @@ func (sm *Manager) OrderAll(ctx context.Context, table ids.Table, within keys.Ra
 	for retry := new(backoff.Backoff); ; {
 		var left keys.Set
 		var failure error
-		// What a dead server leaves undone may be thousands of ranges. One search serves
-		// for them all, unless the order must not reach beyond them.
-		ranges := keys.Set{{Start: todo[0].Start, End: todo[len(todo)-1].End}}
-		if order.Verb == control.DropRows {
-			ranges = todo
-		}
-		for _, order.Range = range sm.inPortions(table, ranges, todo) {
+		for _, order.Rows = range sm.inPortions(table, todo) {
 			if late.Stopped(ctx) {
-				left = append(left, order.Range)
+				left = append(left, order.Rows...)
 				continue
 			}
 			rows, err := sm.rowsFor(ctx, table, order)
 			if err != nil {
 				return todo, err
 			}
-			rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return len(todo.Intersect(row.Range)) == 0 })
+			rows = slices.DeleteFunc(rows, func(row catalog.Row) bool { return !order.Rows.Overlaps(row.Range) })
 			if order.Verb == control.DropRows {
 				rows, overtaken = setAsideOvertaken(rows, order, overtaken)
 			}
@@ -174,7 +200,7 @@ func (sm *Manager) OrderAll(ctx context.Context, table ids.Table, within keys.Ra
 				return todo, failure
 			}
 			for _, row := range rows {
-				left = appendRange(left, row.Range.Intersect(order.Range))
+				left = append(left, order.Rows.Intersect(row.Range)...)
 			}
 		}
 		if todo = keys.NewSet(left...); len(todo) == 0 {
@@ -207,9 +233,9 @@ func ranOut(order control.Order, failure error) bool {
 	return order.Verb == control.DropRows && late.Overdue(failure)
 }
 
-// rowsFor returns the rows of the tablets in an order's range.
+// rowsFor returns the rows of the tablets from the first key of an order to the last. One search serves for thousands of ranges.
 func (sm *Manager) rowsFor(ctx context.Context, table ids.Table, order control.Order) ([]catalog.Row, error) {
-	rows, err := sm.Catalog.Rows(ctx, table, order.Range, catalog.Skip{Bodies: true})
+	rows, err := sm.Catalog.Rows(ctx, table, order.Rows.Hull(), catalog.Skip{Bodies: true})
 	if err == nil && order.Verb == control.DropRows {
 		// The order names these rows' epochs, so a later master's drop of the same rows will void it.
 		// This covers the drops that come without a ticket.
@@ -218,14 +244,11 @@ func (sm *Manager) rowsFor(ctx context.Context, table ids.Table, order control.O
 	return rows, err
 }
 
-// inPortions cuts ranges so that each has the rows of few of the catalog's tablets: the master holds those all at once.
-// It leaves out the portions that have nothing to do.
-func (sm *Manager) inPortions(table ids.Table, ranges, todo keys.Set) (portions []keys.Range) {
-	for _, whole := range ranges {
-		for parts := range slices.Chunk(sm.Catalog.Parts(table, whole), lead.CallsAtOnce) {
-			if portion := (keys.Range{Start: parts[0].Start, End: parts[len(parts)-1].End}); len(todo.Intersect(portion)) > 0 {
-				portions = append(portions, portion)
-			}
+// inPortions cuts a set so that each part has the rows of few of the catalog's tablets: the master holds those all at once.
+func (sm *Manager) inPortions(table ids.Table, todo keys.Set) (portions []keys.Set) {
+	for parts := range slices.Chunk(sm.Catalog.Parts(table, todo.Hull()), lead.CallsAtOnce) {
+		if portion := todo.Intersect(keys.Set(parts).Hull()); len(portion) > 0 {
+			portions = append(portions, portion)
 		}
 	}
 	return portions
@@ -236,19 +259,10 @@ func setAsideOvertaken(rows []catalog.Row, drop control.Order, overtaken []keys.
 	allowed := rows[:0]
 	for _, row := range rows {
 		if row.AlteredSince(drop.Version) || row.Ticket > drop.Ticket && !drop.ByRange {
-			overtaken = appendRange(overtaken, row.Range.Intersect(drop.Range))
+			overtaken = append(overtaken, drop.Rows.Intersect(row.Range)...)
 		} else {
 			allowed = append(allowed, row)
 		}
 	}
 	return allowed, overtaken
-}
-
-// appendRange extends the last of the ranges if r begins where that ends, and otherwise appends r.
-func appendRange(ranges []keys.Range, r keys.Range) []keys.Range {
-	if n := len(ranges); n > 0 && len(r.Start) > 0 && bytes.Equal(ranges[n-1].End, r.Start) {
-		ranges[n-1].End = r.End
-		return ranges
-	}
-	return append(ranges, r)
 }

@@ -19,13 +19,16 @@ import (
 const unusedLogsEvery = 5 * time.Second
 
 // closeUnusedLogs closes those logs of a dead incarnation whose ends are in doubt, but which
-// no tablet needs. Until it is sealed, no table can be dropped. This runs beside the usual
+// no tablet or stream needs. Until it is sealed, no table can be dropped. This runs beside the usual
 // attempts to seal, until ctx ends, because it may have to wait for the catalog.
 func (sm *Manager) closeUnusedLogs(ctx context.Context, in registry.Incarnation) {
 	unused := func(ctx context.Context, log ids.Log) bool {
 		owns, err := sm.ownsTablets(ctx, log)
 		if err != nil || owns {
 			return false
+		}
+		if awaits, err := sm.Registry.AwaitsDrain(ctx, log.Writer); log.Group == ids.DataGroup && (err != nil || awaits) {
+			return false // It may have changes of tablets that have moved away.
 		}
 		sm.Log.Info("the end of a log is in doubt, but no tablet needs it", "server", in.Name, "log", log)
 		return true

@@ -78,6 +78,15 @@ func (t *Manager) checkGrowth(ctx context.Context, before, after schema.Table) e
 
 // altered returns a record with a request's changes.
 func (t *Manager) altered(record registry.Table, request *wire.AlterTableRequest) (_ registry.Table, err error) {
+	if record.Replica != nil && (len(request.Changes) > 0 || request.ReadOnly != nil) {
+		return record, errs.New(errs.Precondition, "table %s follows one of another cluster: alter the source, or fail over with 'tern promote'", record.Name)
+	}
+	if request.ReadOnly != nil {
+		record.ReadOnly = *request.ReadOnly
+	}
+	if record.ReadOnly && len(request.Changes) > 0 {
+		return record, errs.New(errs.Precondition, "the families of a read-only table cannot be changed: open table %s with --read-only=false", record.Name)
+	}
 	if request.Protected != nil {
 		record.Protected = *request.Protected
 	}
@@ -87,13 +96,18 @@ func (t *Manager) altered(record registry.Table, request *wire.AlterTableRequest
 	if request.TierAfter != nil {
 		record.TierAfter = *request.TierAfter
 	}
+	if request.MaxFuture != nil {
+		record.MaxFuture = *request.MaxFuture
+	}
 	if request.MaxBytes != nil {
 		if err := lead.CheckLimits(*request.MaxBytes); err != nil {
 			return record, err
 		}
 		record.MaxBytes = *request.MaxBytes
 	}
+	before := record.Families
 	record.Table, err = record.Alter(request.Changes)
+	record.NoteFamilies(before)
 	return record, err
 }
 

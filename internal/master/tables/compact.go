@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
@@ -20,34 +21,80 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// erasure is what is left to do after Compact has answered. The next leader does it again, unless it has ended.
-type erasure struct {
-	table       schema.Table
-	record      registry.Erasure
-	compactions int64 // What Compactions returned from then on.
-	resumed     bool  // An earlier leader may have moved a cut, and the logs have not been expired since.
+// Compaction is what is left to do after Compact has answered. The next leader does it again, unless its Records have been ended.
+type Compaction struct {
+	Table schema.Table // If it has been dropped, only its ID may be known.
+	// Rows are those that may have left dead bytes behind. Tablets that begin within cuts are to begin at live rows.
+	Rows, cuts keys.Set
+	Records    []registry.Erasure
 }
 
-// Compact has each tablet of a table merge its files into one.
-func (t *Manager) Compact(ctx context.Context, request *wire.TableName) (*rpc.None, error) {
-	_, err := t.orderTable(ctx, request.Name, request.ID, keys.Range{}, control.Order{Verb: control.Compact})
+// maxCompactedRanges bounds what a series of calls can add up to. More count as all rows.
+const maxCompactedRanges = 1 << 17
+
+// With returns what is left to do for two of one table.
+func (c Compaction) With(later Compaction) Compaction {
+	later.Rows, later.cuts = keys.NewSet(slices.Concat(c.Rows, later.Rows)...), keys.NewSet(slices.Concat(c.cuts, later.cuts)...)
+	if len(later.Rows) > maxCompactedRanges {
+		later.Rows = keys.Set{{}}
+	}
+	for _, record := range c.Records {
+		if !slices.ContainsFunc(later.Records, record.ReplacedBy) {
+			later.Records = append(slices.DeleteFunc(slices.Clone(later.Records), func(r registry.Erasure) bool { return r.ReplacedBy(record) }), record)
+		}
+	}
+	return later
+}
+
+// compactions has one for each table.
+type compactions struct {
+	mu      sync.Mutex
+	byTable map[ids.Table]Compaction
+}
+
+func (all *compactions) add(c Compaction) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byTable == nil {
+		all.byTable = map[ids.Table]Compaction{}
+	}
+	all.byTable[c.Table.ID] = all.byTable[c.Table.ID].With(c)
+}
+
+func (all *compactions) take() map[ids.Table]Compaction {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	taken := all.byTable
+	all.byTable = nil
+	return taken
+}
+
+// Compact has each tablet of a table merge its files into one, or else those that have some rows.
+func (t *Manager) Compact(ctx context.Context, request *wire.CompactRequest) (*rpc.None, error) {
+	rows := keys.NewSet(request.Rows...)
+	if len(request.Rows) == 0 {
+		rows = keys.Set{{}}
+	} else if len(rows) == 0 {
+		return nil, errs.New(errs.Invalid, "the range %v is empty or inverted: its start must come before its end", request.Rows[0])
+	}
+	table, err := t.meant(ctx, request.Name, 0)
 	if err != nil {
 		return nil, err
 	}
-	e := &erasure{compactions: t.compactions.Add(1)}
-	table, err := t.meant(ctx, request.Name, request.ID)
-	if err == nil {
-		e.record, err = t.AsLeader.BeginErasure(ctx, table.ID)
+	if _, err := t.order(ctx, table, rows, control.Order{Verb: control.Compact}); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		e.table = table.Table
-		t.compacted.Store(table.ID, e)
-		t.catalogDue.Raise()
-	} else if !errs.Is(err, errs.NotFound) {
+	record, err := t.AsLeader.BeginErasure(ctx, registry.Erasure{Table: table.ID, Partial: !rows[0].Equal(keys.Range{})})
+	if err != nil {
 		return nil, lead.Halfway(err)
 	}
-	return nil, lead.Halfway(t.expireLogs(ctx))
+	t.compacted.add(Compaction{Table: table.Table, Rows: rows, cuts: rows, Records: []registry.Erasure{record}})
+	t.catalogDue.Raise()
+	return nil, nil
 }
+
+// Compacted yields each Compaction once the catalog has been rid of its keys. The receiver is to see to the logs and the shared files.
+func (t *Manager) Compacted() <-chan Compaction { return t.cleaned }
 
 // resumeErasures takes up those of earlier leaders.
 func (t *Manager) resumeErasures() error {
@@ -59,35 +106,18 @@ func (t *Manager) resumeErasures() error {
 	if err != nil {
 		return err
 	}
-	compactions := t.compactions.Add(1)
 	for _, record := range records {
-		e := &erasure{record: record, compactions: compactions, resumed: true}
+		c := Compaction{Table: schema.Table{ID: record.Table}, Rows: keys.Set{{}}, Records: []registry.Erasure{record}}
 		if i := slices.IndexFunc(tables, func(table schema.Table) bool { return table.ID == record.Table }); i >= 0 {
-			e.table = tables[i]
-			t.compacted.LoadOrStore(record.Table, e)
-		} else {
-			t.purging.Store(record.Table, e)
+			if c.Table = tables[i]; !record.Partial { // Otherwise its rows are not known, and other cuts may be wanted.
+				c.cuts = c.Rows
+			}
 		}
+		t.compacted.add(c)
 	}
 	t.catalogDue.Raise()
 	return nil
 }
-
-// Purged is told that no shared file holds what so many Compactions have removed.
-func (t *Manager) Purged(ctx context.Context, compactions int64) error {
-	for id, value := range t.purging.Range {
-		if e := value.(*erasure); e.compactions <= compactions {
-			if err := t.AsLeader.EndErasure(ctx, e.record); err != nil {
-				return err
-			}
-			t.purging.CompareAndDelete(id, e)
-		}
-	}
-	return nil
-}
-
-// Compactions counts the calls of Compact that have merged their tables' files.
-func (t *Manager) Compactions() int64 { return t.compactions.Load() }
 
 // catalogTimeout is for each step of compactCatalog.
 const catalogTimeout = time.Minute
@@ -107,42 +137,43 @@ func (t *Manager) compactCatalog() {
 			return
 		}
 		began := time.Now()
-		var unfinished []*erasure
-		for id := range t.compacted.Range {
-			value, _ := t.compacted.LoadAndDelete(id)
-			e := value.(*erasure)
-			switch err := t.eraseFromCatalog(e); {
+		for id, c := range t.compacted.take() {
+			switch err := t.eraseFromCatalog(c); {
 			case t.Ctx.Err() != nil:
 				return
-			case err == nil || t.dropped(e.table):
-				t.purging.Store(id, e)
-			case errs.KindOf(err).Final(): // Its record stays for the next leader.
+			case err == nil || t.dropped(c.Table):
+			case errs.KindOf(err).Final(): // Its records stay for the next leader.
 				t.Log.Warn("the catalog may keep deleted keys: run tern compact again", "table", id, "error", err)
+				c.Records = nil
 			default:
 				t.Log.Warn("the catalog may keep deleted keys, and will be tried again", "table", id, "error", err)
-				unfinished = append(unfinished, e)
+				t.compacted.add(c)
+				time.AfterFunc(catalogTimeout-time.Since(began), t.catalogDue.Raise)
+				continue
 			}
-		}
-		for _, e := range unfinished {
-			t.compacted.LoadOrStore(e.table.ID, e)
-		}
-		if len(unfinished) > 0 {
-			time.AfterFunc(catalogTimeout-time.Since(began), t.catalogDue.Raise)
+			select {
+			case t.cleaned <- c:
+			case <-t.Ctx.Done():
+			}
 		}
 	}
 }
 
-// eraseFromCatalog takes the steps of an erasure that concern the catalog.
-func (t *Manager) eraseFromCatalog(e *erasure) error {
-	moving := t.moveCutsOffDeletedRows(e.table)
-	ctx, cancel := context.WithTimeout(t.Ctx, catalogTimeout)
-	defer cancel()
-	_, err := t.serverMgr.OrderAll(ctx, ids.Catalog, keys.Prefix(wire.CatalogKey(e.table.ID, nil)), control.Order{Verb: control.Compact})
-	if err == nil && e.resumed {
-		err = t.expireLogs(ctx)
-		e.resumed = err != nil
+// eraseFromCatalog takes the steps of a compaction that concern the catalog.
+func (t *Manager) eraseFromCatalog(c Compaction) error {
+	if c.Table.Name == "" {
+		return nil
 	}
-	return errors.Join(moving, err)
+	moving := t.moveCutsOffDeletedRows(c.Table, c.cuts)
+	return errors.Join(moving, t.CompactCatalog(t.Ctx, c.Table.ID))
+}
+
+// CompactCatalog rids the catalog's tablets of a table's old rows.
+func (t *Manager) CompactCatalog(ctx context.Context, table ids.Table) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	_, err := t.serverMgr.OrderAll(ctx, ids.Catalog, keys.Prefix(wire.CatalogKey(table, nil)), control.Order{Verb: control.Compact})
+	return err
 }
 
 // dropped reports whether a table is known to be gone.
@@ -151,9 +182,9 @@ func (t *Manager) dropped(table schema.Table) bool {
 	return errs.Is(err, errs.NotFound)
 }
 
-// expireLogs asks every server, since a deleted cell is in the log of whichever had its tablet when it was written.
+// ExpireLogs asks every server, since a deleted cell is in the log of whichever had its tablet when it was written.
 // The log of one that does not answer goes with its recovery, or else by age.
-func (t *Manager) expireLogs(ctx context.Context) error {
+func (t *Manager) ExpireLogs(ctx context.Context) error {
 	const timeout = 2 * time.Second
 	servers, err := t.Registry.Servers(ctx)
 	if err != nil {

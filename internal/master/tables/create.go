@@ -16,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -38,52 +39,82 @@ func (t *Manager) CreateTable(ctx context.Context, request *wire.CreateTableRequ
 	}
 	table, err := define(request)
 	if err == nil {
-		err = lead.CheckLimits(request.MaxBytes)
+		err = cmp.Or(lead.CheckLimits(request.MaxBytes), checkOrigin(ctx, request.Origin))
 	}
 	if err != nil {
 		return nil, err
 	}
-	if len(t.serverMgr.Willing()) == 0 {
-		return nil, errs.New(errs.NotServing, "no table server is serving: start one, and storage nodes in three failure domains; tern status says which are missing")
-	}
-	if err := t.reserve(ctx, table.Name, table.Instance); err != nil {
+	if table, err = t.createFrom(ctx, table, request.Cuts, request.Origin); err != nil {
 		return nil, err
+	}
+	return &table, nil
+}
+
+// checkOrigin asks for an admin of the origin, since the record of the new table's drops names the origin's backups.
+func checkOrigin(ctx context.Context, origin string) error {
+	if origin == "" {
+		return nil
+	} else if !access.CallerOf(ctx).May(access.Admin, origin) {
+		return errs.New(errs.Denied, "only an admin of a table may make a copy of it")
+	}
+	return schema.CheckTableName(origin)
+}
+
+// Create makes a table that a client has asked for, and returns its definition with the ID.
+func (t *Manager) Create(ctx context.Context, table schema.Table, packed wire.Cuts) (schema.Table, error) {
+	return t.createFrom(ctx, table, packed, "")
+}
+
+func (t *Manager) createFrom(ctx context.Context, table schema.Table, packed wire.Cuts, origin string) (_ schema.Table, err error) {
+	if err := checkNew(&table, packed); err != nil {
+		return table, err
+	}
+	if len(t.serverMgr.Willing()) == 0 {
+		return table, errs.New(errs.NotServing,
+			"no table server is serving: start one, and storage nodes in three failure domains; tern status says which are missing")
+	}
+	var cuts [][]byte
+	if err := packed.Each(func(cut []byte) { cuts = append(cuts, cut) }); err != nil {
+		return table, err
+	}
+	if table, err = t.create(ctx, table, cuts, origin); err == nil {
+		t.Log.Info("created a table", "event", "admin", "table", table.Name, "id", table.ID, "cuts", len(cuts))
+	}
+	return table, err
+}
+
+// create returns the definition with its ID, once the table is served.
+func (t *Manager) create(ctx context.Context, table schema.Table, cuts [][]byte, origin string) (schema.Table, error) {
+	if err := t.reserve(ctx, table.Name, table.Instance); err != nil {
+		return table, err
 	}
 	defer t.changing.Release(table.Name)
-	var cuts [][]byte
-	if err := request.Cuts.Each(func(cut []byte) { cuts = append(cuts, cut) }); err != nil {
-		return nil, err
-	}
-	record, err := t.begin(ctx, table)
+	record, err := t.begin(ctx, table, origin)
 	if err == nil {
 		err = t.createRows(ctx, record.Table, cuts)
 	}
 	if err == nil {
 		err = t.launch(ctx, record)
 	}
-	if err != nil {
-		return nil, lead.Halfway(err)
-	}
-	t.Log.Info("created a table", "event", "admin", "table", table.Name, "id", record.ID, "cuts", len(cuts))
-	return &record.Table, nil
+	return record.Table, lead.Halfway(err)
 }
 
 func define(request *wire.CreateTableRequest) (schema.Table, error) {
-	if err := cmp.Or(schema.CheckTableName(request.Name), request.Instance.Check()); err != nil {
-		return schema.Table{}, err
-	}
-	cuts := 0
-	if err := request.Cuts.Each(func([]byte) { cuts++ }); err != nil {
-		return schema.Table{}, err
-	}
 	table := schema.Table{Name: request.Name, Protected: request.Protected, NoBloomFilters: request.NoBloomFilters, TierAfter: request.TierAfter}
-	table.Instance, table.MaxBytes = request.Instance, request.MaxBytes
+	table.Instance, table.MaxBytes, table.MaxFuture = request.Instance, request.MaxBytes, request.MaxFuture
 	table.Offsets.Coverage = schema.OffsetsComplete
-	table, err := table.Alter(request.Families)
-	if each := len(codec.Marshal(table.Families)); err == nil && each*cuts > wire.MaxDefinitionBytes {
-		err = errs.New(errs.Invalid, "each tablet keeps the table's families, and these take %d bytes: make %d tablets or fewer", each, wire.MaxDefinitionBytes/each)
+	return table.Alter(request.Families)
+}
+
+func checkNew(table *schema.Table, packed wire.Cuts) error {
+	cuts := 0
+	if err := cmp.Or(schema.CheckTableName(table.Name), table.Instance.Check(), packed.Each(func([]byte) { cuts++ })); err != nil {
+		return err
 	}
-	return table, err
+	if each := len(codec.Marshal(table.Families)); each*cuts > wire.MaxDefinitionBytes {
+		return errs.New(errs.Invalid, "each tablet keeps the table's families, and these take %d bytes: make %d tablets or fewer", each, wire.MaxDefinitionBytes/each)
+	}
+	return nil
 }
 
 // reserve claims a name in t.changing, if no table has it. The caller names an instance, or none.
@@ -115,8 +146,8 @@ func (t *Manager) reserve(ctx context.Context, name string, instance schema.Inst
 	return nil
 }
 
-// begin gives a table its ID, and a record under which its rows can be created.
-func (t *Manager) begin(ctx context.Context, table schema.Table) (_ registry.Table, err error) {
+// begin gives a table its ID, and a record under which its rows can be created. Without an origin it begins empty.
+func (t *Manager) begin(ctx context.Context, table schema.Table, origin string) (_ registry.Table, err error) {
 	if err := t.beginning.Take(ctx, ""); err != nil {
 		return registry.Table{}, err
 	}
@@ -124,7 +155,7 @@ func (t *Manager) begin(ctx context.Context, table schema.Table) (_ registry.Tab
 	if table.ID, err = t.AsLeader.NewTableID(ctx); err != nil {
 		return registry.Table{}, err
 	}
-	return t.AsLeader.PutTable(ctx, registry.Table{Table: table, Stage: registry.Creating})
+	return t.AsLeader.PutTable(ctx, registry.Table{Table: table, Stage: registry.Creating, BeganEmpty: origin == "", Origin: origin})
 }
 
 // launch shows clients a table that has all its rows, and waits until it is served.

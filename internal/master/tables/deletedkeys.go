@@ -13,9 +13,12 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 )
 
-// moveCutsOffDeletedRows sees that every tablet but the first begins at a prefix of a row that it has, so that no cut tells of a deleted row.
+// moveCutsOffDeletedRows sees that every cut among some keys is a prefix of a row of the tablet that it begins, so that none tells of a deleted row.
 // Only keys that have no rows change their tablet. It goes by the present state alone, so it also finishes what an earlier leader began.
-func (t *Manager) moveCutsOffDeletedRows(table schema.Table) (failure error) {
+func (t *Manager) moveCutsOffDeletedRows(table schema.Table, within keys.Set) (failure error) {
+	if len(within) == 0 {
+		return nil
+	}
 	listing, cancel := context.WithTimeout(t.Ctx, catalogTimeout)
 	defer cancel()
 	rows, err := t.Catalog.Rows(listing, table.ID, keys.Range{}, catalog.Skip{Bodies: true})
@@ -24,6 +27,9 @@ func (t *Manager) moveCutsOffDeletedRows(table schema.Table) (failure error) {
 	}
 	moved := false
 	for i := 1; i < len(rows) && t.Ctx.Err() == nil; i++ {
+		if !within.Contains(rows[i].Range.Start) {
+			continue
+		}
 		ctx, cancel := context.WithTimeout(t.Ctx, catalogTimeout)
 		vacated, err := t.vacate(ctx, rows[i])
 		if vacated {
@@ -37,7 +43,7 @@ func (t *Manager) moveCutsOffDeletedRows(table schema.Table) (failure error) {
 		}
 	}
 	if moved { // The servers log their tablets' rows.
-		return errors.Join(failure, t.expireLogs(t.Ctx))
+		return errors.Join(failure, t.ExpireLogs(t.Ctx))
 	}
 	return failure
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"time"
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
@@ -17,18 +16,18 @@ import (
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
-// turnTimeout bounds how long a drop waits for others, which may be stuck on
-// a part of the catalog that is not its own.
-const turnTimeout = 3 * time.Second
-
 // DropTable returns once no server has any of the table. It finishes a drop that was cut short.
 func (t *Manager) DropTable(ctx context.Context, request *wire.TableName) (_ *rpc.None, err error) {
+	if err := schema.CheckTableName(request.Name); err != nil {
+		return nil, err
+	}
 	defer func() { // After the name is released.
 		if errs.Is(err, errs.Unknown) {
 			t.tidyDue.Raise()
@@ -90,28 +89,23 @@ func (t *Manager) erase(ctx context.Context, record registry.Table) (err error) 
 	if err != nil {
 		return err
 	}
-	t.Log.Info("dropped a table", "event", "admin", "table", record.Name, "id", record.ID)
+	if !record.IsHidden() {
+		t.Log.Info("dropped a table", "event", "admin", "table", record.Name, "id", record.ID)
+	}
 	return t.AsLeader.DeleteTable(ctx, record)
 }
 
-// eraseRows takes a table's rows out of the catalog. A tablet of the catalog refuses drops for
-// a while after each, and the drop that has been refused for longest asks least often. So they
-// queue here, or one could be overtaken for as long as others kept coming.
+// eraseRows takes a table's rows out of the catalog.
 func (t *Manager) eraseRows(ctx context.Context, table ids.Table) error {
-	select {
-	case t.erasing <- struct{}{}:
-		defer func() { <-t.erasing }()
-	case <-time.After(turnTimeout):
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 	from, to, err := t.idsToErase(ctx, table)
 	if err != nil {
 		return err
 	}
 	rows := keys.Range{Start: wire.CatalogKey(from, nil), End: wire.CatalogKey(to, nil)}
-	_, err = t.serverMgr.OrderAll(ctx, ids.Catalog, rows, control.Order{Verb: control.DropRows})
-	return err
+	return t.erasing.run(ctx, rows, func(ctx context.Context, rows keys.Set) error {
+		_, err := t.serverMgr.OrderSet(ctx, ids.Catalog, rows, control.Order{Verb: control.DropRows})
+		return err
+	})
 }
 
 // idsToErase returns the range of IDs whose rows go with a table's. If its rows are in a file that has no sound copy, that has

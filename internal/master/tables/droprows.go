@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/servermgr"
-	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -23,23 +24,48 @@ func (t *Manager) DropTicket(ctx context.Context, _ *wire.TableName) (*ids.Ticke
 	return &ticket, nil
 }
 
-// DropRows deletes a range of rows, except in tablets that a drop with a higher ticket has reached.
-func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (*wire.DropRowsReply, error) {
-	if request.Range.Empty() {
-		return nil, errs.New(errs.Invalid, "the range %v is empty or inverted: its start must come before its end", request.Range)
+// checkedRows returns the union of the ranges of a request.
+func checkedRows(ranges []keys.Range) (keys.Set, error) {
+	if len(ranges) == 0 {
+		return nil, errs.New(errs.Invalid, "malformed request: it names no rows")
 	}
-	// The bounds stay in the catalog, as those of slices. One may be just after the longest key.
-	if n := max(len(request.Range.Start), len(request.Range.End)); n > cell.MaxRowKeyBytes+1 {
-		return nil, errs.New(errs.Invalid, "a bound of the range has %d bytes: shorten it to %d or fewer", n, cell.MaxRowKeyBytes)
+	for _, r := range ranges {
+		if r.Empty() {
+			return nil, errs.New(errs.Invalid, "the range %v is empty or inverted: its start must come before its end", r)
+		}
+		if err := wire.CheckBounds(r); err != nil {
+			return nil, err
+		}
+	}
+	return keys.NewSet(ranges...), nil
+}
+
+// DropRows deletes ranges of rows, except in tablets that a drop with a higher ticket has reached.
+func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (*wire.DropRowsReply, error) {
+	rows, err := checkedRows(request.Rows)
+	if err != nil {
+		return nil, err
 	}
 	ticket, err := t.ticketOf(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	order := control.Order{Verb: control.DropRows, Ticket: ticket, Series: t.tickets.series(), Version: request.Version}
-	overtaken, err := t.orderTable(ctx, request.Name, request.ID, request.Range, order)
+	table, err := t.Aimed(ctx, request.Name, request.ID, request.Version)
+	if err = cmp.Or(err, table.Access().CheckWrite(request.Follower)); err != nil {
+		return nil, err
+	}
+	// The version keeps the drop from a tablet that is closed to its caller meanwhile.
+	order := control.Order{Verb: control.DropRows, Ticket: ticket, Series: t.tickets.series(), Version: table.Version}
+	var overtaken keys.Set
+	record, refusal := t.drops.Record(ctx, &table.Table, rows, ticket, request.Record, func() bool {
+		overtaken, err = t.order(ctx, table, rows, order)
+		return err == nil && len(overtaken) == 0
+	})
+	if refusal != nil {
+		return nil, refusal
+	}
 	if stopped, ok := errors.AsType[*servermgr.Stopped](err); ok {
-		return &wire.DropRowsReply{Overtaken: stopped.Left, Stalled: !stopped.Progressed, Slow: stopped.Working}, nil
+		return &wire.DropRowsReply{Overtaken: stopped.Left, Stalled: !stopped.Progressed, Slow: stopped.Working, Record: record}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -47,13 +73,14 @@ func (t *Manager) DropRows(ctx context.Context, request *wire.DropRowsRequest) (
 	if len(overtaken) > 0 && request.Ticket == 0 { // A caller that took no ticket would take the reply for success.
 		return nil, lead.Halfway(errs.New(errs.Busy, "another drop of rows overtook this one: repeat it"))
 	}
-	return &wire.DropRowsReply{Overtaken: overtaken}, nil
+	return &wire.DropRowsReply{Overtaken: overtaken, Record: record}, nil
 }
 
-// CancelDrops returns once no drop with the request's ticket, or a lower one, can land in a range.
+// CancelDrops returns once no drop with the request's ticket, or a lower one, can land in its rows.
 // The tablets get the next ticket, which keeps out no later drop.
 func (t *Manager) CancelDrops(ctx context.Context, request *wire.DropRowsRequest) (*rpc.None, error) {
-	if request.Range.Empty() || request.Ticket == 0 {
+	rows := keys.NewSet(request.Rows...)
+	if len(rows) == 0 || request.Ticket == 0 {
 		return nil, errs.New(errs.Invalid, "malformed request to cancel drops: it needs a range and a ticket")
 	}
 	ticket, err := t.ticketOf(ctx, request)
@@ -64,7 +91,7 @@ func (t *Manager) CancelDrops(ctx context.Context, request *wire.DropRowsRequest
 	if err != nil {
 		return nil, err
 	}
-	_, err = t.serverMgr.OrderAll(ctx, table.ID, request.Range, control.Order{Verb: control.Cancel, Ticket: ticket + 1})
+	_, err = t.serverMgr.OrderSet(ctx, table.ID, rows, control.Order{Verb: control.Cancel, Ticket: ticket + 1})
 	if err != nil { // If the table is being dropped, the next attempt hears of it.
 		return nil, errs.New(errs.Busy, "cancelling a drop of rows that ended as unknown: %w", err)
 	}

@@ -8,9 +8,9 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 )
 
-// Import makes tables whose rows come from outside the catalog. It gives fill their definitions, with their new IDs, and
+// Import makes tables whose rows come from old ones outside the catalog. It gives fill their definitions, with their new IDs, and
 // shows them to clients once fill has created all their rows. It does not wait until they are served.
-func (t *Manager) Import(ctx context.Context, wanted []schema.Table, fill func([]schema.Table) error) error {
+func (t *Manager) Import(ctx context.Context, old, wanted []schema.Table, fill func([]schema.Table) error) error {
 	for _, table := range wanted {
 		if err := t.reserve(ctx, table.Name, ""); err != nil {
 			return err
@@ -19,8 +19,8 @@ func (t *Manager) Import(ctx context.Context, wanted []schema.Table, fill func([
 	}
 	var records []registry.Table
 	var begun []schema.Table
-	for _, table := range wanted {
-		record, err := t.begin(ctx, table)
+	for i, table := range wanted {
+		record, err := t.begin(ctx, table, old[i].Name)
 		if err != nil {
 			return err
 		}

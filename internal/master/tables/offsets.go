@@ -2,7 +2,6 @@ package tables
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,9 +15,6 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/access"
 )
-
-// maxOffsetsBytes keeps the record of a backup within what etcd takes. It is enough for 10,000 partitions.
-const maxOffsetsBytes = 640 << 10
 
 // ReadOffsets returns the Kafka offsets of those ready tables that are wanted and have had a bridge.
 //
@@ -57,8 +53,8 @@ func (t *Manager) offsetsOf(ctx context.Context, c *client.Client, table *schema
 	if err != nil && !errs.Is(err, errs.Corrupt) {
 		return offsets, errs.New(errs.Busy, "reading table %s: %w", table.Name+access.OffsetsSuffix, err)
 	}
-	if stored, _ := json.Marshal(offsets); len(stored) > maxOffsetsBytes { // Nothing in them can fail.
-		err = fmt.Errorf("they take over %d KiB: delete the rows of groups and topics that are gone", maxOffsetsBytes>>10)
+	if !offsets.Fit() {
+		err = fmt.Errorf("they take over %d KiB: delete the rows of groups and topics that are gone", schema.MaxOffsetsBytes>>10)
 	}
 	if err != nil {
 		t.Log.Error("a copy is made without its Kafka offsets", "event", "admin", "table", table.Name+access.OffsetsSuffix, "why", err)

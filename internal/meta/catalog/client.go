@@ -60,6 +60,8 @@ type Skip struct {
 	Schema uint64
 	// Bodies says that of the other rows only the outlines are wanted.
 	Bodies bool `cbor:",omitempty"`
+	// Bulk says that nobody waits for the rows, so the catalog's servers read them with their idle cores.
+	Bulk bool `cbor:",omitempty"`
 	// Damage says that the caller does not wait for rows of which no copy is sound. It gets errs.Corrupt.
 	Damage bool `cbor:"-"`
 }

@@ -225,3 +225,20 @@ func TestACallTakesTheRowsThatFitAndNeverNone(t *testing.T) {
 		}
 	}
 }
+
+func TestGoldenRowWithAStream(t *testing.T) {
+	want := goldenRow
+	want.Stream = &Stream{ID: 41, Stamp: 1_800_000_000_000_300, Unlogged: keys.Set{span("c", "d")}}
+	row, err := Decode[Row](testkit.Golden(t, "testdata/row-with-stream", want.Encode()))
+	if err != nil || !reflect.DeepEqual(row, want) {
+		t.Fatalf("read %+v, %v", row, err)
+	}
+	row.Adopt(schema.Table{Version: row.Schema + 1, Stream: 41}, 0)
+	if !reflect.DeepEqual(row.Stream, want.Stream) {
+		t.Errorf("a change of families left it %+v", row.Stream)
+	}
+	row.Adopt(schema.Table{Version: row.Schema + 1, Stream: 42}, 0)
+	if !reflect.DeepEqual(row.Stream, &Stream{ID: 42}) {
+		t.Errorf("the table's next stream began with %+v", row.Stream)
+	}
+}

@@ -42,6 +42,8 @@ type Client struct {
 	slow      notify.Signal
 	stop      context.CancelFunc
 	steering  sync.WaitGroup
+
+	lastCluster atomic.Uint64 // The etcd cluster that answered the last read.
 }
 
 // Raw returns the client of etcd that is in use just now.
@@ -102,7 +104,9 @@ func (c *Client) read(ctx context.Context, key string, options ...clientv3.OpOpt
 	defer cancel()
 	for {
 		used := c.Raw()
-		if reply, err := used.Get(ctx, key, options...); err == nil || used == c.Raw() {
+		reply, err := used.Get(ctx, key, options...)
+		c.noteCluster(reply, err)
+		if err == nil || used == c.Raw() {
 			return reply, err
 		}
 	}

@@ -226,25 +226,26 @@ func (c *Client) answering(ctx context.Context, given, all []string) (present []
 	began, timeout := time.Now(), time.AfterFunc(slowAfter, cancel)
 	defer timeout.Stop()
 	firstAnswer := sync.OnceFunc(func() { timeout.Reset(max(slowAfter, laggard*time.Since(began)) - time.Since(began)) })
-	answered := make([]uint64, len(all)) // A member's ID, since it may have two addresses.
+	answered := make([]memberOf, len(all)) // A member may have two addresses.
 	var calls sync.WaitGroup
 	for i, addr := range all {
 		calls.Go(func() {
 			if status, err := asker.Status(ctx, addr); err == nil && !status.IsLearner {
 				firstAnswer()
-				if slices.Contains(given, addr) || c.vet(vetting, addr, memberOf{status.Header.ClusterId, status.Header.MemberId}) {
-					answered[i] = status.Header.MemberId
+				if member := (memberOf{status.Header.ClusterId, status.Header.MemberId}); slices.Contains(given, addr) || c.vet(vetting, addr, member) {
+					answered[i] = member
 				}
 			}
 		})
 	}
 	calls.Wait()
+	clusters := map[string]uint64{}
 	for i, id := range answered {
-		if id != 0 && slices.Index(answered, id) == i {
-			present = append(present, all[i])
+		if id.member != 0 && slices.Index(answered, id) == i {
+			present, clusters[all[i]] = append(present, all[i]), id.cluster
 		}
 	}
-	return present
+	return c.withoutStrays(vetting, present, clusters)
 }
 
 // HostPort returns the address in one of a member's URLs.

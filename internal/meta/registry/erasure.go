@@ -10,15 +10,26 @@ import (
 
 // Erasure says that a table was compacted on request, and that what this removed may still be in the catalog or in shared files.
 type Erasure struct {
-	Table    ids.Table
+	Table ids.Table
+	// Partial says that only some rows were.
+	Partial  bool `json:",omitzero"`
 	revision kv.Revision
 }
 
-func (e Erasure) key() string { return keyspace.Numbered(keyspace.ErasuresPrefix, e.Table) }
+func (e Erasure) key() string {
+	if e.Partial {
+		return keyspace.Numbered(keyspace.ErasuresPrefix, e.Table) + "/partial"
+	}
+	return keyspace.Numbered(keyspace.ErasuresPrefix, e.Table)
+}
 
-// BeginErasure records one, in the place of any earlier one of the table.
-func (t *Term) BeginErasure(ctx context.Context, table ids.Table) (e Erasure, err error) {
-	e.Table = table
+// ReplacedBy reports whether another has taken e's place, or is the same.
+func (e Erasure) ReplacedBy(other Erasure) bool {
+	return e.key() == other.key() && e.revision <= other.revision
+}
+
+// BeginErasure records one, in the place of any earlier one like it.
+func (t *Term) BeginErasure(ctx context.Context, e Erasure) (_ Erasure, err error) {
 	e.revision, err = t.commitAt(ctx, nil, put(e.key(), e))
 	return e, err
 }

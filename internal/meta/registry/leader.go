@@ -16,7 +16,8 @@ type Leader struct {
 	Name    string
 	Addr    string
 	Lease   kv.Lease
-	Version Version `json:",omitzero"`
+	Version Version       `json:",omitzero"`
+	TTL     time.Duration `json:",omitzero"` // Of the lease.
 	// NotesDamaged is as in Condition. Only the records from Masters have it.
 	NotesDamaged bool `json:",omitzero"`
 }
@@ -45,7 +46,7 @@ func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr st
 	if err != nil {
 		return nil, err
 	}
-	self := Leader{Name: name, Addr: addr, Lease: lease.id, Version: Latest}
+	self := Leader{Name: name, Addr: addr, Lease: lease.id, TTL: lease.ttl, Version: Latest}
 	if _, err := r.kv.Txn(ctx, nil, lease.put(keyspace.MastersPrefix+name, self)); err != nil {
 		return nil, err
 	}
@@ -76,6 +77,9 @@ func (r *Registry) CampaignLate(ctx context.Context, lease *Lease, name, addr st
 		}
 	}
 }
+
+// Depose ends a leader's lease early.
+func (r *Registry) Depose(ctx context.Context, l Leader) error { return r.kv.Revoke(ctx, l.Lease) }
 
 // Masters returns, in order of name, those that lead or are waiting to.
 func (r *Registry) Masters(ctx context.Context) ([]Leader, error) {

@@ -45,7 +45,7 @@ func (k *receiptKeys) release(key string) {
 // receipted begin the keys that commands change.
 var receipted = []string{
 	keyspace.TablesPrefix, keyspace.TokensPrefix, keyspace.SettingsKey, keyspace.InstancesKey, keyspace.DrainingPrefix,
-	keyspace.OffsiteKey, keyspace.SourcesPrefix, keyspace.StoresPrefix, keyspace.DeletesHeldKey,
+	keyspace.OffsiteKey, keyspace.SourcesPrefix, keyspace.StoresPrefix, keyspace.DeletesHeldKey, keyspace.StreamsPrefix, keyspace.ReplicasPrefix,
 }
 
 // Receipts are those of one call's changes to those keys.

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
@@ -98,9 +99,15 @@ func TestGoldenKeys(t *testing.T) {
 	check(r.ProposeBucket(ctx, "s3://name/prefix"))
 	check(r.ProposeBucket(ctx, "s3://too/late"))
 	must(r.NextMark(ctx, Mark{}))
-	earlier := must(term.BeginErasure(ctx, 9))
-	must(term.BeginErasure(ctx, 9))
+	earlier := must(term.BeginErasure(ctx, Erasure{Table: 9}))
+	must(term.BeginErasure(ctx, Erasure{Table: 9}))
 	check(term.EndErasure(ctx, earlier)) // The later one stays.
+	must(term.BeginErasure(ctx, Erasure{Table: 9, Partial: true}))
+	must(term.PutTable(ctx, Table{Stage: Ready, BeganEmpty: true, Table: schema.Table{ID: 12, Name: "v", Version: 1}}))
+	check(term.PutDrop(ctx, &Drop{Name: "t", Drop: wire.Drop{
+		Table: 9, ID: 20, Ticket: 21, Token: "the admin", Host: "h", Rows: wire.PackRows(keys.Set{keys.Prefix([]byte("a"))}), Began: 1, Ended: 2, Complete: true, Erased: 3,
+	}}))
+	check(term.PutDrop(ctx, &Drop{Name: "t", Issued: 22, Drop: wire.Drop{Table: 9, Forgotten: 4, Rows: wire.PackRows(keys.Set{{}}), Began: 1, Ended: 2}}))
 
 	entries, _, err := store.List(ctx, "")
 	check(err)
@@ -143,7 +150,7 @@ func FuzzValues(f *testing.F) {
 		r := New(store)
 		for _, err := range []error{
 			second(r.Events(ctx)), second(r.ClusterID(ctx)), func() error { _, _, err := r.Time(ctx); return err }(), second(r.Roots(ctx)), second(r.Tables(ctx)), second(r.Servers(ctx)),
-			second(r.Identity(ctx)), second(r.Instances(ctx)),
+			second(r.Identity(ctx)), second(r.Instances(ctx)), second(r.Drops(ctx)),
 			second(r.Incarnations(ctx)), second(r.AllSegments(ctx)), second(r.MirrorLeader(ctx)), second(r.MirrorStores(ctx)),
 			second(r.MirrorRunningStores(ctx)), second(r.MirrorVolumes(ctx)), second(r.Tokens(ctx)), second(r.Bucket(ctx)), second(r.Settings(ctx)),
 		} {
@@ -249,6 +256,55 @@ func TestAHolderStopsNoLaterThanItsLeaseEnds(t *testing.T) {
 			t.Error("the lease is gone, and its holder thinks that it holds")
 		}
 	})
+}
+
+// delayed is late with every renewal and read, and drops one whose caller has left by then.
+type delayed struct {
+	kv.Store
+	by time.Duration
+}
+
+func (s delayed) Renew(ctx context.Context, lease kv.Lease) error {
+	if err := backoff.Sleep(ctx, s.by); err != nil {
+		return err
+	}
+	return s.Store.Renew(ctx, lease)
+}
+
+func (s delayed) Get(ctx context.Context, key string) (kv.Entry, error) {
+	if err := backoff.Sleep(ctx, s.by); err != nil {
+		return kv.Entry{}, err
+	}
+	return s.Store.Get(ctx, key)
+}
+
+// B468 and B1085.
+func TestASlowLinkEndsALeaseAndTheHoldersOwnPausesDoNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay, pause time.Duration // No timer of the holder is shorter than the pause.
+		lasts        bool
+	}{
+		"a link that is just quick enough": {delay: ttl * 19 / 100, lasts: true},
+		"a link that is just too slow":     {delay: ttl * 21 / 100},
+		"a much slower link":               {delay: ttl / 2},
+		"pauses":                           {delay: ttl * 3 / 10, pause: ttl * 3 / 10, lasts: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, store := t.Context(), memkv.New()
+			lease := must(New(delayed{store, c.delay}).newLease(ctx, ttl, func(d time.Duration) <-chan time.Time { return time.After(max(d, c.pause)) }))
+			must(New(store).Join(ctx, lease, "s", "s:1"))
+			servers := must(New(store).MirrorServers(ctx))
+			time.Sleep(ttl)
+			for range 30 {
+				if time.Sleep(ttl / 10); lease.Held() != c.lasts {
+					t.Fatalf("with %s, the lease is held: %v", name, lease.Held())
+				}
+			}
+			if member := len(servers.All()) > 0; member != c.lasts {
+				t.Errorf("with %s, the server is still a member: %v", name, member)
+			}
+		})
+	}
 }
 
 func TestAFateOnlyAdvances(t *testing.T) {

@@ -54,6 +54,8 @@ type Segment struct {
 	// GivenUp, unless it is zero, is the first record that a replay leaves out, with all after it
 	// in this segment. Only tern accept-loss sets it, once the log is sealed.
 	GivenUp ids.Position `json:",omitempty"`
+	// Flushed says that no replay needs the segment, which is kept only for a change stream.
+	Flushed bool `json:",omitzero"`
 }
 
 // LeavesOut reports whether the writer went on without one of the holders. Both others then have every acknowledged record.
@@ -182,6 +184,24 @@ func (r *Registry) GiveUpRecords(ctx context.Context, s Segment, from ids.Positi
 	done, err := r.kv.Txn(ctx, []kv.Unchanged{{Key: s.key(), Revision: revision}}, put(s.key(), now))
 	if err == nil && done == 0 {
 		err = errs.New(errs.Busy, "the record of segment %v has changed meanwhile", s.File)
+	}
+	return err
+}
+
+// MarkFlushed sets that field of a closed segment of an Alive writer, unless the segment has been forgotten.
+func (r *Registry) MarkFlushed(ctx context.Context, s Segment) error {
+	alive, err := r.whileAlive(ctx, s.File.Writer)
+	if err != nil {
+		return err
+	}
+	now, revision, err := get[Segment](ctx, r, s.key())
+	if err != nil || !now.Closed {
+		return err
+	}
+	now.Flushed = true
+	done, err := r.kv.Txn(ctx, []kv.Unchanged{alive, {Key: s.key(), Revision: revision}}, put(s.key(), now))
+	if err == nil && done == 0 {
+		err = errs.New(errs.Busy, "the record of segment %v, or of its writer, has changed meanwhile", s.File)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
@@ -16,8 +17,9 @@ type Server struct {
 	Name        string
 	Addr        string
 	Lease       kv.Lease
-	Version     Version `json:",omitzero"`
-	Use         Use     `json:",omitzero"`
+	Version     Version       `json:",omitzero"`
+	Use         Use           `json:",omitzero"`
+	TTL         time.Duration `json:",omitzero"` // Of the lease.
 }
 
 // Use says whether an incarnation may have had tablets. It only ever advances, and as a rule stays empty, which means that it may.
@@ -50,6 +52,8 @@ type Incarnation struct {
 	ID   ids.Incarnation
 	Name string
 	Fate Fate
+	// Drained says that it is Sealed, and that the change streams have all that its log has for them.
+	Drained bool `json:",omitzero"`
 }
 
 // Join registers a new incarnation of a table server under a lease.
@@ -58,7 +62,7 @@ func (r *Registry) Join(ctx context.Context, lease *Lease, name, addr string) (S
 	if err != nil {
 		return Server{}, err
 	}
-	s := Server{Incarnation: ids.Incarnation(id), Name: name, Addr: addr, Lease: lease.id, Version: Latest}
+	s := Server{Incarnation: ids.Incarnation(id), Name: name, Addr: addr, Lease: lease.id, TTL: lease.ttl, Version: Latest}
 	key := keyspace.Numbered(keyspace.IncarnationsPrefix, id)
 	_, err = r.kv.Txn(ctx, []kv.Unchanged{{Key: key}},
 		put(key, Incarnation{ID: s.Incarnation, Name: name, Fate: Alive}),

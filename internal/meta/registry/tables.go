@@ -35,6 +35,12 @@ type Table struct {
 	// Altering says that some tablets may still have an earlier definition. No client
 	// is told of this one until they have all been seen to have it.
 	Altering bool `json:",omitzero"`
+	// History is empty unless the table has a stream.
+	History schema.History `json:",omitzero"`
+	// BeganEmpty says that it was made by cluster version 7 or later, and from no copy. So each of its drops of rows has had a Drop.
+	BeganEmpty bool `json:",omitzero"`
+	// Origin is the name of the table that its rows first came from, by any number of backups and restores. It is empty if they came from none.
+	Origin string `json:",omitzero"`
 
 	revision kv.Revision // At which it was read or put; zero for a new table.
 	closing  kv.Revision // Of the Closing that its next PutTable commits, if any.
@@ -75,7 +81,7 @@ func (r *Registry) ReadyTable(ctx context.Context, name string) (Table, error) {
 
 // ReadyOrDropping returns a table that servers may be serving. It fails with ErrRestoring if a founding may yet make it.
 func (r *Registry) ReadyOrDropping(ctx context.Context, name string) (Table, error) {
-	if err := schema.CheckTableName(name); err != nil {
+	if err := schema.CheckServedName(name); err != nil {
 		return Table{}, err
 	}
 	table, err := r.served(ctx, name)
@@ -156,13 +162,17 @@ func (r *Registry) TicketLimit(ctx context.Context) (ids.Ticket, error) {
 // PutTable records a new table, or one that is unchanged since it was read or put, and
 // returns the record for the next change. Whoever read it by name instead might get
 // that of a later table. It fails with ErrNoRoom if the records of all tables would be too large.
-func (t *Term) PutTable(ctx context.Context, table Table) (_ Table, err error) {
+func (t *Term) PutTable(ctx context.Context, table Table) (Table, error) {
+	return t.putTableWith(ctx, table, nil, nil)
+}
+
+func (t *Term) putTableWith(ctx context.Context, table Table, conditions []kv.Unchanged, ops []kv.Op) (_ Table, err error) {
 	key := keyspace.TablesPrefix + table.Name
 	op := put(key, table)
 	if err := t.makeRoom(ctx, table, len(op.Value)); err != nil {
 		return table, err
 	}
-	conditions, ops := []kv.Unchanged{{Key: key, Revision: table.revision}}, []kv.Op{op}
+	conditions, ops = append(conditions, kv.Unchanged{Key: key, Revision: table.revision}), append(ops, op)
 	if table.closing != 0 {
 		conditions = append(conditions, kv.Unchanged{Key: keyspace.ClosingPrefix + table.Name, Revision: table.closing})
 		ops, table.closing = append(ops, kv.Op{Key: keyspace.ClosingPrefix + table.Name}), 0
@@ -182,7 +192,8 @@ func (t *Term) DateBackup(ctx context.Context, table Table, micros int64) error 
 // DeleteTable removes a record that is unchanged since it was read or put.
 func (t *Term) DeleteTable(ctx context.Context, table Table) error {
 	key := keyspace.TablesPrefix + table.Name
-	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: table.revision}}, kv.Op{Key: key})
+	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: table.revision}},
+		kv.Op{Key: key}, kv.Op{Key: keyspace.ReplicasPrefix + table.Name}, kv.Op{Key: keyspace.ReplicaOffsetsPrefix + table.Name})
 }
 
 // MirrorTables follows Tables.

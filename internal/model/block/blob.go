@@ -25,6 +25,8 @@ const (
 
 	// zstdWindowBytes is more than most blocks, and bounds each encoder's memory.
 	zstdWindowBytes = 256 << 10
+	// zstdSpareBytes after its output let the decoder copy in whole words.
+	zstdSpareBytes = 32
 )
 
 // zstdDecoder is safe for concurrent use, and writes no more than it is given
@@ -89,11 +91,11 @@ func (d *decoder) data(c *column, size int) {
 		c.data, c.lent = slices.Clip(d.bytes(size)), true
 		return
 	}
-	c.data = resize(c.data, size)
+	c.data = resize(c.data, size+zstdSpareBytes)[:size]
 	d.blob(c.data)
 }
 
-// blob fills out exactly.
+// blob fills out exactly. It may overwrite what out has capacity for.
 func (d *decoder) blob(out []byte) {
 	method := d.byte()
 	if method == blobStored {
@@ -108,12 +110,25 @@ func (d *decoder) blob(out []byte) {
 			d.require(err == nil)
 		}
 	case blobZstd:
-		got, err := zstdDecoder.DecodeAll(packed, out[:0:len(out)])
+		got, err := zstdDecoder.DecodeAll(packed, out[:0:min(cap(out), len(out)+zstdSpareBytes)])
 		if d.require(err == nil && len(got) == len(out)) {
 			copy(out, got) // Nothing to do, unless the decoder moved it.
 		}
 	default:
 		d.require(false)
+	}
+}
+
+// labels fills out from a blob. The columns of a block have the same labels as a rule, and a compressor is slow to repeat so short a pattern.
+func (d *decoder) labels(out []byte) {
+	if len(out) == len(d.lastLabels) && len(d.lastPacked) > 0 && bytes.HasPrefix(d.rest, d.lastPacked) {
+		d.bytes(len(d.lastPacked))
+		copy(out, d.lastLabels)
+		return
+	}
+	packed := d.rest
+	if d.blob(out); !d.failed {
+		d.lastPacked, d.lastLabels = append(d.lastPacked[:0], packed[:len(packed)-len(d.rest)]...), append(d.lastLabels[:0], out...)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/terntables/tern/internal/model/cell"
 )
@@ -46,11 +45,12 @@ type Block struct {
 	rest    []byte // The part of encoded that holds the missing columns.
 	version Version
 	summary Summary // As the header declares it; Load checks it.
+	stored  stored
 	// Unless that range is empty, Load may leave out the values of the cells outside [narrowFrom, narrowTo).
 	narrowFrom, narrowTo int
 	valueField           field                  // See NarrowValues.
 	trusted              bool                   // See TrustSummary.
-	borrowed             bool                   // See OpenBorrowed.
+	borrowed             bool                   // See OpenVerified.
 	fetch                func() ([]byte, error) // Returns the encoded values of a parked block.
 
 	resets uint64
@@ -96,7 +96,7 @@ func (b *Block) Reset() {
 	b.count, b.size, b.missing = 0, 0, missingNothing
 	b.encoded, b.rest, b.borrowed, b.trusted = nil, nil, false, false
 	b.narrowFrom, b.narrowTo, b.valueField = 0, 0, field{}
-	b.fetch = nil
+	b.fetch, b.stored = nil, stored{}
 	b.resets++
 }
 
@@ -107,11 +107,11 @@ func (b *Block) Len() int { return b.count }
 // declares, and loading fails rather than decode more.
 func (b *Block) Size() int { return b.size }
 
-// Encoded returns what Open was given, or nil if the block was built or has
-// been changed in memory.
+// Encoded returns what Open was given, or nil if the block was built, has
+// been changed in memory or is a part of another.
 func (b *Block) Encoded() []byte { return b.encoded }
 
-// Borrowed reports whether the block was opened by OpenBorrowed.
+// Borrowed reports whether the block was opened as such: see OpenVerified.
 func (b *Block) Borrowed() bool { return b.borrowed }
 
 // Row returns the key of cell i. It needs LoadRows. Like the slices of a cell,
@@ -142,14 +142,11 @@ func (b *Block) Cell(i int, c *cell.Cell) {
 	c.Kind = b.kind(i)
 }
 
+// Qualifier returns that of cell i. It needs Load.
+func (b *Block) Qualifier(i int) []byte { return b.qualifiers.at(i) }
+
 // Value returns that of cell i. It needs Load.
 func (b *Block) Value(i int) []byte { return b.values.at(i) }
-
-// RepeatsColumns reports whether the cells from <= i < to are known to have the kinds, families
-// and qualifiers of as many cells just before them. It needs Load, and compares no names.
-func (b *Block) RepeatsColumns(from, to int) bool {
-	return to <= 2*from && b.kinds.constant() && b.families.repeats(from, to) && b.qualifiers.repeats(from, to)
-}
 
 // CellSize returns the Size of cell i. It needs Load.
 func (b *Block) CellSize(i int) int {
@@ -161,9 +158,6 @@ func (b *Block) Family(i int) []byte { return b.families.at(i) }
 
 // OneFamily reports whether all the cells are known to be of one family. It needs Load.
 func (b *Block) OneFamily() bool { return b.families.constant() }
-
-// ColumnRises reports whether cell i > 0 has a later family and qualifier than the one before it. It needs Load.
-func (b *Block) ColumnRises(i int) bool { return b.compareColumns(i-1, i) < 0 }
 
 // SameColumn reports whether two cells have one family and qualifier. It needs Load.
 func (b *Block) SameColumn(i, j int) bool {
@@ -183,30 +177,6 @@ func (b *Block) compareColumns(i, j int) int {
 	return bytes.Compare(x, y)
 }
 
-// SortPuts takes adjacent cells of one row. If they are puts to different columns, so that their order means nothing, it returns
-// them in the order of those, and true. It gives up if they need sorting and do not fit in room. It needs Load.
-func (b *Block) SortPuts(cells, room []int32) ([]int32, bool) {
-	rising := true
-	for n, i := range cells {
-		if b.kind(int(i)) != cell.Put {
-			return cells, false
-		}
-		rising = rising && (n == 0 || b.ColumnRises(int(i)))
-	}
-	if rising || len(cells) > cap(room) {
-		return cells, rising
-	}
-	sorted := room[:0]
-	for _, i := range cells {
-		at, found := slices.BinarySearchFunc(sorted, i, func(i, j int32) int { return b.compareColumns(int(i), int(j)) })
-		if found {
-			return cells, false
-		}
-		sorted = slices.Insert(sorted, at, i)
-	}
-	return sorted, true
-}
-
 // Timestamp returns that of cell i. It needs Load.
 func (b *Block) Timestamp(i int) int64 {
 	return int64(binary.LittleEndian.Uint64(b.timestamps.data[i*b.timestamps.stride:]))
@@ -219,58 +189,6 @@ func (b *Block) Add(c *cell.Cell) {
 	b.change()
 	b.rows.addKey(c.Row)
 	b.addBesideKey(c)
-}
-
-// AddRow appends copies of one or more cells of one row. Only the first needs its key.
-func (b *Block) AddRow(cells []cell.Cell) {
-	if len(cells) == 1 {
-		b.Add(&cells[0])
-		return
-	}
-	if b.change(); !b.endsWithColumnsOf(cells) {
-		valueBytes := 0
-		for i := range cells {
-			valueBytes += len(cells[i].Value)
-		}
-		b.values.data = slices.Grow(b.values.data, valueBytes)
-		b.Add(&cells[0])
-		for i := 1; i < len(cells); i++ {
-			b.rows.repeatLast()
-			b.addBesideKey(&cells[i])
-		}
-		b.size = b.measure()
-		return
-	}
-	n := len(cells)
-	b.rows.addKey(cells[0].Row)
-	b.rows.shareTimes(b.rows.places[b.count], n-1)
-	b.families.repeatTail(n)
-	b.qualifiers.repeatTail(n)
-	values, places, times := b.values.data, b.values.places, b.timestamps.data
-	for i := range cells {
-		c := &cells[i]
-		places = append(places, place{uint32(len(values)), uint32(len(values) + len(c.Value))})
-		values, times = append(values, c.Value...), binary.LittleEndian.AppendUint64(times, uint64(c.Timestamp))
-	}
-	b.values.data, b.values.places, b.timestamps.data = values, places, times
-	b.count += n
-	b.values.count, b.timestamps.count, b.kinds.count = b.count, b.count, b.count
-	b.size = b.measure()
-}
-
-// endsWithColumnsOf reports whether the last cells have the kinds and names of these, and adding these would change no column's shape.
-func (b *Block) endsWithColumnsOf(cells []cell.Cell) bool {
-	first := b.count - len(cells)
-	if first < 0 || !b.rows.uneven() || !b.values.uneven() || b.timestamps.stride == 0 || b.kinds.stride+b.families.stride+b.qualifiers.stride != 0 {
-		return false
-	}
-	kind := b.kind(0)
-	for i := range cells {
-		if c := &cells[i]; c.Kind != kind || !sameName(c.Qualifier, b.qualifiers.at(first+i)) || !sameName(c.Family, b.families.at(first+i)) {
-			return false
-		}
-	}
-	return true
 }
 
 func (b *Block) addBesideKey(c *cell.Cell) {
@@ -334,7 +252,7 @@ func (b *Block) measure() int {
 // Summary needs no Load. What it says of a block from an untrusted sender is
 // only a claim until Load has succeeded.
 func (b *Block) Summary() Summary {
-	if b.encoded != nil {
+	if b.encoded != nil || b.missing != missingNothing {
 		return b.summary
 	}
 	return b.summarize()

@@ -330,6 +330,7 @@ func decodeHostile(t *testing.T, b *block.Block, body []byte) {
 	if b.Open(withChecksum(body)) != nil || b.Size() > admittedBytes {
 		return
 	}
+	openHostilePart(t, b, len(body))
 	if b.LoadRows() == nil {
 		size := 0
 		for i := range b.Len() {

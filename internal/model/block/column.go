@@ -26,7 +26,7 @@ type column struct {
 	scattered bool
 	saved     int // By how much data is shorter for it.
 
-	lent bool // data is part of an encoded block, and must not be written to.
+	lent bool // data is part of an encoded block or of another column, and must not be written to.
 
 	period, misses int // For addName: how far back it last found an item, and how many it has not found since.
 }
@@ -139,6 +139,9 @@ func (c *column) addRange(src *column, from, to int) {
 		case c.uneven() && src.uneven():
 			c.addScattered(src.data, src.places[from:to])
 			return
+		case c.stride != 0 && c.stride <= wordBytes && src.uneven() && src.length(from) == c.stride:
+			from = c.addShort(src, from, to) - 1
+			continue
 		case c.stride != 0 && c.stride == src.stride:
 			c.data = append(c.data, src.data[from*c.stride:to*c.stride]...)
 		case c.count > 0 && c.constant() && src.constant() && bytes.Equal(c.data, src.data):
@@ -149,6 +152,20 @@ func (c *column) addRange(src *column, from, to int) {
 		c.count += to - from
 		return
 	}
+}
+
+// addShort appends items of an uneven column to a fixed one of at most a word, while they have its width. It returns the first that has not.
+func (c *column) addShort(src *column, from, to int) int {
+	data, width := slices.Grow(c.data, (to-from)*c.stride+wordBytes), c.stride
+	for ; from < to && src.places[from].Len() == width; from++ {
+		if item := src.data[src.places[from].from:]; len(item) >= wordBytes {
+			data = binary.LittleEndian.AppendUint64(data, getWord(item, 0))[:len(data)+width]
+		} else {
+			data = append(data, item[:width]...)
+		}
+	}
+	c.data, c.count = data, len(data)/width
+	return from
 }
 
 // spread turns a constant column into a fixed one.

@@ -92,11 +92,20 @@ var threeDigits = func() (table [1000]uint32) {
 	return table
 }()
 
-// eightDigits halves x into two lanes of four digits, and each of those twice more.
+// fourDigitTable is like threeDigits. Numbers that change slowly keep the part of it that they need in the processor's cache.
+var fourDigitTable = func() (table [1 << 14]uint32) {
+	for i := range uint32(1e4) {
+		table[i] = 0x30303030 | i/1000 | i/100%10<<8 | i/10%10<<16 | i%10<<24
+	}
+	return table
+}()
+
+func fourDigits(x uint64) uint64 { return uint64(fourDigitTable[x%uint64(len(fourDigitTable))]) }
+
+// eightDigits gives anything for an x that has more.
 func eightDigits(x uint64) uint64 {
-	x = x<<32 - uint64(uint32(x)/1e4)*(1e4<<32-1)
-	x = x<<16 - x*10486>>20&0x7f_0000007f*(100<<16-1)
-	return x<<8 - x*103>>10&0x000f000f_000f000f*(10<<8-1) + 0x30303030_30303030
+	high := uint64(uint32(x) / 1e4)
+	return fourDigits(high) | fourDigits(x-high*1e4)<<32
 }
 
 func eightNibbles(x uint64) uint64 {

@@ -104,7 +104,7 @@ func (e *encoder) dropViews(n int) {
 // cells encodes the three columns. If the cells belong to a few columns of their
 // table, each of those is a group, so that like values are encoded together.
 func (e *encoder) cells(dst []byte, families, qualifiers, values *column) []byte {
-	if e.plain(families) && e.plain(qualifiers) || !e.label(families, qualifiers) {
+	if e.plain(families) && e.plain(qualifiers) || e.effort == Light && inLongRuns(qualifiers) || !e.label(families, qualifiers) {
 		return e.column(e.keys(e.keys(dst, families), qualifiers), values, false)
 	}
 	e.packLabels()
@@ -112,6 +112,12 @@ func (e *encoder) cells(dst []byte, families, qualifiers, values *column) []byte
 		return e.column(dst, values, false)
 	}
 	return e.grouped(dst, values)
+}
+
+// inLongRuns guesses whether most items repeat the one before, as the qualifiers of columns with many versions do.
+func inLongRuns(c *column) bool {
+	middle := c.count / 2
+	return middle >= minItems && (c.same(middle-minItems/2, middle) || c.same(middle, middle+minItems/2))
 }
 
 // label numbers the distinct pairs of family and qualifier, unless they are many.

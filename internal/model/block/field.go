@@ -70,7 +70,7 @@ func (b *Block) Loaded() bool { return b.missing == missingNothing }
 func (d *decoder) skipNumbers(count int) {
 	p := d.packing()
 	if p.flags&packJumps != 0 {
-		d.readJumps(count)
+		d.readJumps(count, window{})
 	}
 	d.bytes(packedBytes(count, p.width))
 }

@@ -76,22 +76,22 @@ func looksBigEndian(words []uint64) bool {
 	return bigSum < littleSum
 }
 
-// lanes decodes at least the items from <= i < to.
-func (d *decoder) lanes(c *column, from, to int) {
-	whole := c.width &^ (wordBytes - 1)
-	for at := 0; at < whole && !d.failed; at += wordBytes {
+// lanes decodes an aligned window of count items, end to end.
+func (d *decoder) lanes(out []byte, width, count int, w window) {
+	full := width &^ (wordBytes - 1)
+	for at := 0; at < full && !d.failed; at += wordBytes {
 		if d.field.needsLane(at) {
-			d.numbers(c.data[at:], c.stride, c.count, from, to)
+			d.numbers(out[at:], width, count, w)
 		} else {
-			d.skipNumbers(c.count)
+			d.skipNumbers(count)
 		}
 	}
-	if whole == c.width {
+	if full == width {
 		return
 	}
-	words := d.list(&d.words, c.count)
-	for i := from; i < to; i++ {
-		copy(c.at(i)[whole:], words[i*wordBytes:])
+	words := d.listPart(&d.words, count, w)
+	for i := range w.len() {
+		copy(out[i*width+full:(i+1)*width], words[i*wordBytes:])
 	}
 }
 

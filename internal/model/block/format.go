@@ -124,10 +124,17 @@ func Verify(encoded []byte) error {
 // Open checks the checksum of an encoded block and reads its header. It keeps
 // encoded, and never writes to it. On an error the block is left empty.
 func (b *Block) Open(encoded []byte) error {
-	b.Reset()
 	if err := Verify(encoded); err != nil {
+		b.Reset()
 		return err
 	}
+	return b.OpenVerified(encoded, false)
+}
+
+// OpenVerified is Open for bytes that have passed Verify in this process. If they are borrowed they will be overwritten
+// once the block has been used, and whoever wants to keep what Encoded returns must copy it.
+func (b *Block) OpenVerified(encoded []byte, borrowed bool) error {
+	b.Reset()
 	r := reader{rest: encoded[:len(encoded)-checksumBytes]}
 	if b.version = Version(r.byte()); b.version < Version1 || b.version > Newest {
 		return errs.New(errs.Corrupt, "block has format version %d, and this program knows only 1 to %d", b.version, Newest)
@@ -136,8 +143,8 @@ func (b *Block) Open(encoded []byte) error {
 	if r.failed || flags&^knownFlags != 0 || size < count*timestampBytes {
 		return errs.New(errs.Corrupt, "block header is malformed, or declares over %d cells or %d bytes", MaxCells, MaxBytes)
 	}
-	b.count, b.size, b.summary = count, size, s
-	b.encoded, b.rest, b.missing = encoded, r.rest, missingAll
+	b.count, b.size, b.summary, b.stored = count, size, s, stored{count: count, size: size, cells: window{0, count}}
+	b.encoded, b.rest, b.missing, b.borrowed = encoded, r.rest, missingAll, borrowed
 	return nil
 }
 
@@ -153,14 +160,6 @@ func (b *Block) OpenWrite(encoded []byte) error {
 
 // Version returns that of an opened block.
 func (b *Block) Version() Version { return b.version }
-
-// OpenBorrowed is Open for bytes that will be overwritten once the block has been
-// used. Whoever wants to keep what Encoded returns must copy it.
-func (b *Block) OpenBorrowed(encoded []byte) error {
-	err := b.Open(encoded)
-	b.borrowed = true
-	return err
-}
 
 // header reads what follows the version.
 func (r *reader) header() (flags byte, count, size int, s Summary) {
@@ -193,7 +192,7 @@ func (b *Block) LoadRows() error {
 	d := b.decoder()
 	defer b.release(d)
 	if b.count > 0 {
-		d.column(&b.rows, b.count, b.size-b.count*timestampBytes)
+		d.part(&b.rows, b.stored.count, b.stored.room(), b.stored.cells)
 	}
 	if d.failed {
 		return errs.New(errs.Corrupt, "block has malformed row keys")
@@ -286,7 +285,9 @@ func (b *Block) load(leave missing) error {
 		b.values.setConstant(nil, b.count)
 		return errs.New(errs.Corrupt, "block has malformed cells")
 	}
-	if leave == missingNothing && b.valueField.cells == nil && b.measure() != b.size || !hadKeys && !b.trusted && b.summarize() != b.summary {
+	if b.isPart() {
+		b.size = max(b.measure(), b.count*timestampBytes)
+	} else if leave == missingNothing && b.valueField.cells == nil && b.measure() != b.size || !hadKeys && !b.trusted && b.summarize() != b.summary {
 		return errs.New(errs.Corrupt, "block does not hold what its header declares")
 	}
 	b.missing, b.rest = leave, values
@@ -295,36 +296,36 @@ func (b *Block) load(leave missing) error {
 
 func (b *Block) decoder() *decoder {
 	d := decoders.Get().(*decoder)
-	d.reader, d.version = reader{rest: b.rest}, b.version
+	d.reader, d.version, d.wasted = reader{rest: b.rest}, b.version, 0
 	return d
 }
 
 func (b *Block) release(d *decoder) {
-	if b.size <= maxPooledBytes {
+	if b.stored.wasted += d.wasted; b.stored.size <= maxPooledBytes {
 		d.rest = nil
 		decoders.Put(d)
 	}
 }
 
 func (b *Block) loadValues(d *decoder, needed field) {
-	room := b.size - b.count*timestampBytes - b.rows.size() - b.families.size() - b.qualifiers.size()
+	room := b.stored.room() - b.rows.size() - b.families.size() - b.qualifiers.size()
 	d.field = needed
-	if b.narrowFrom < b.narrowTo {
-		d.columnPart(&b.values, b.count, room, b.narrowFrom, b.narrowTo)
+	if b.narrowFrom < b.narrowTo && !b.isPart() {
+		d.inPlace(&b.values, b.count, room, window{b.narrowFrom, b.narrowTo})
 	} else {
-		d.column(&b.values, b.count, room)
+		d.part(&b.values, b.stored.count, room, b.stored.cells)
 	}
 	d.field = field{}
 }
 
 // loadColumns returns the encoded values.
 func (b *Block) loadColumns(d *decoder, leave missing) (values []byte) {
-	room := b.size - b.count*timestampBytes - b.rows.size()
+	room := b.stored.room() - b.rows.size()
 	for _, c := range [...]*column{&b.families, &b.qualifiers} {
-		room -= d.column(c, b.count, room)
+		room -= d.part(c, b.stored.count, room, b.stored.cells)
 	}
 	if values = d.rest; leave == missingValues {
-		d.skipColumn(b.count)
+		d.skipColumn(b.stored.count)
 		b.values.setConstant(nil, b.count)
 	} else {
 		b.loadValues(d, b.valueField)
@@ -335,10 +336,10 @@ func (b *Block) loadColumns(d *decoder, leave missing) (values []byte) {
 		binary.LittleEndian.PutUint64(timestamp[:], uint64(b.summary.MinTimestamp))
 		b.timestamps.setConstant(timestamp[:], b.count)
 	} else {
-		d.narrowColumn(&b.timestamps, b.count, timestampBytes)
+		d.narrowColumn(&b.timestamps, b.stored.count, timestampBytes, b.stored.cells)
 	}
 	if b.summary.Deletes {
-		d.narrowColumn(&b.kinds, b.count, 1)
+		d.narrowColumn(&b.kinds, b.stored.count, 1, b.stored.cells)
 	} else {
 		b.kinds.setConstant([]byte{byte(cell.Put)}, b.count)
 	}

@@ -18,6 +18,34 @@ func (b *Block) Pick(from *Block, cells []int32) {
 	b.size = b.measure()
 }
 
+// Borrow is Pick, but copies only what is quick to. The block is valid until the other changes, and must be Reset after use.
+func (b *Block) Borrow(from *Block, cells []int32) {
+	from.mustBeLoaded()
+	if b.Reset(); len(cells) == 0 {
+		return
+	}
+	source := from.columns()
+	for i, c := range b.columns() {
+		if src := source[i]; src.uneven() {
+			c.borrow(src, cells)
+		} else {
+			c.pick(src, cells)
+		}
+	}
+	b.count = len(cells)
+	b.size = b.measure()
+}
+
+func (c *column) borrow(src *column, items []int32) {
+	places, size := resize(c.places, len(items)), 0
+	for i, item := range items {
+		p := src.places[item]
+		places[i], size = p, size+int(p.to-p.from)
+	}
+	c.data, c.lent, c.places = slices.Clip(src.data), true, places
+	c.scatter(size, len(items))
+}
+
 // Reserve makes room for so many cells in all, if they are like those that the block has.
 func (b *Block) Reserve(cells int) {
 	for _, c := range b.columns() {

@@ -1,6 +1,9 @@
 package block
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+)
 
 // The cells of a row have one key, and the rows of a table a few names of columns. This file builds
 // columns whose equal items share their bytes, so that they are compared and copied by their places alone.
@@ -14,28 +17,36 @@ func (c *column) share(p place) {
 
 // shareTimes is share, n times over.
 func (c *column) shareTimes(p place, n int) {
-	for range n {
-		c.places = append(c.places, p)
+	c.places = slices.Grow(c.places, n)[:c.count+n]
+	for i, added := 0, c.places[c.count:]; i < len(added); i++ {
+		added[i] = p
 	}
 	c.count, c.scattered, c.saved = c.count+n, c.scattered || n > 0, c.saved+n*int(p.to-p.from)
 }
 
-// repeatTail appends the last n items again, to a column that is not fixed.
-func (c *column) repeatTail(n int) {
-	if c.uneven() {
-		c.shareEvery(c.places[c.count-n:], 1)
-	} else {
+// repeatTail appends the last n items again, to a column that is not fixed, and returns their size.
+func (c *column) repeatTail(n int) int {
+	if !c.uneven() {
 		c.count += n
+		return n * c.width
 	}
+	saved := c.saved
+	c.shareEvery(c.places[c.count-n:], 1)
+	return c.saved - saved
 }
 
 // shareEvery is share for every step-th of some places.
 func (c *column) shareEvery(from []place, step int) {
-	places, saved := c.places, c.saved
-	for i := 0; i < len(from); i += step {
-		places, saved = append(places, from[i]), saved+int(from[i].to-from[i].from)
+	n, saved := len(from), c.saved
+	if step > 1 {
+		n = (n + step - 1) / step
 	}
-	c.places, c.count, c.scattered, c.saved = places, len(places), true, saved
+	c.places = slices.Grow(c.places, n)[:c.count+n]
+	for i, added := 0, c.places[c.count:]; i < len(added); i++ {
+		p := from[i*step]
+		added[i], saved = p, saved+int(p.to-p.from)
+	}
+	c.count, c.scattered, c.saved = c.count+n, true, saved
 }
 
 // scatterInPlace gives a column that is not empty a place for each item, and copies none.
@@ -84,7 +95,12 @@ func (c *column) addKeys(src *column, from, to int) {
 		c.addRange(src, from, to)
 		return
 	}
-	for from < to {
+	for tried := false; from < to; {
+		if c.uneven() && src.uneven() && !tried && string(c.at(c.count-1)) != string(src.at(from)) {
+			if tried = true; c.addStretch(src.data, src.places[from:to]) {
+				return
+			}
+		}
 		end := src.runEnd(from, to)
 		c.addKey(src.at(from))
 		if repeats := end - from - 1; c.constant() {
@@ -95,6 +111,26 @@ func (c *column) addKeys(src *column, from, to int) {
 		}
 		from = end
 	}
+}
+
+// addStretch appends some items to an uneven column with one copy, if they lie between the first and the last, with no more than their size.
+func (c *column) addStretch(data []byte, items []place) bool {
+	from, to := items[0].from, items[len(items)-1].to
+	size, shift := 0, uint32(len(c.data))-from
+	places := slices.Grow(c.places, len(items))[:c.count+len(items)]
+	added := places[c.count:][:len(items)]
+	for i, p := range items {
+		if p.from < from || p.to > to {
+			return false
+		}
+		added[i], size = place{p.from + shift, p.to + shift}, size+int(p.to-p.from)
+	}
+	if int(to-from) > size {
+		return false
+	}
+	c.data, c.places, c.count = append(c.data, data[from:to]...), places, len(places)
+	c.scattered, c.saved = true, c.saved+size-int(to-from)
+	return true
 }
 
 // runEnd returns the first item after i that differs from it, or else limit.
@@ -128,22 +164,19 @@ func (c *column) runEnd(i, limit int) int {
 	return i
 }
 
-// repeats reports whether each of the items from <= i < to is known to equal the one that lies as many before it.
-func (c *column) repeats(from, to int) bool {
-	if !c.uneven() {
-		return c.stride == 0
-	}
-	return slices.Equal(c.places[from:to], c.places[2*from-to:from])
-}
-
 // cycle returns a small n for which every item is known to equal the nth before it, or else c.count.
 func (c *column) cycle() int {
 	if c.scattered {
-		if n := 1 + slices.Index(c.places[1:min(c.count, maxGroups+1)], c.places[0]); n > 0 && slices.Equal(c.places[n:], c.places[:c.count-n]) {
+		if n := 1 + slices.Index(c.places[1:min(c.count, maxGroups+1)], c.places[0]); n > 0 && bytesOf(c.places[n:]) == bytesOf(c.places[:c.count-n]) {
 			return n
 		}
 	}
 	return c.count
+}
+
+// bytesOf lets places be compared many at a time.
+func bytesOf(places []place) string {
+	return unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(places))), len(places)*int(unsafe.Sizeof(place{})))
 }
 
 // sameName is bytes.Equal, without a call for the few bytes of a usual name.
@@ -193,7 +226,10 @@ func (c *column) addNames(src *column, from, to int) {
 	c.places = slices.Grow(c.places, to-from)
 	for i := from; i < to; {
 		c.addName(src.at(i))
-		if i++; c.period == 0 || i-c.period < from {
+		for i++; c.constant() && i < to && src.places[i] == src.places[i-1]; i++ {
+			c.count++
+		}
+		if c.period == 0 || i-c.period < from {
 			continue
 		}
 		places, period, saved := c.places, c.period, 0

@@ -52,7 +52,7 @@ func (d *decoder) skipBlob(size int) {
 func (d *decoder) skipGroups(count int) {
 	n := d.int(maxGroups)
 	d.words = resize(d.words, count)
-	d.blob(d.words)
+	d.labels(d.words)
 	counts, _ := d.countLabels(d.words, n)
 	for _, items := range counts[:n] {
 		d.skipColumn(items)

@@ -1,29 +1,39 @@
 package block
 
-func (d *decoder) dictionary(c *column, count, room int) {
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/terntables/tern/internal/base/unchecked"
+)
+
+func (d *decoder) dictionary(c *column, count, room int, w window) {
 	n := d.int(count)
 	if !d.require(n > 0) {
 		return
 	}
 	list, distinct := d.spare.take(), d.spare.take()
 	defer d.spare.giveBack(2)
-	indexes := d.list(&list.data, count)
+	indexes := d.listPart(&list.data, count, w)
 	if d.column(distinct, n, room); d.failed {
 		return
 	}
-	places, size := resize(c.places, count), 0
-	for i := range places {
-		index := getWord(indexes, i*wordBytes)
-		if index >= uint64(n) {
+	distinct.scatterInPlace()
+	places, known, size := resize(c.places, w.len()), distinct.places, 0
+	for i, word := range wordsOf(indexes)[:len(places)] {
+		index := binary.LittleEndian.Uint64(word[:])
+		if index >= uint64(len(known)) {
 			d.require(false)
 			return
 		}
-		places[i] = distinct.place(int(index))
-		size += int(places[i].to - places[i].from)
+		places[i], size = known[index], size+known[index].Len()
 	}
 	if d.require(size <= room) {
 		c.data, c.places = append(c.data, distinct.data...), places
-		c.scatter(size, count)
+		c.scatter(size, w.len())
 	}
 }
 
@@ -35,73 +45,114 @@ type filledHole struct {
 
 	values, shapes []byte  // Lists of numbers,
 	words          *column // or else this.
+	shapeStride    int     // Zero if shapes has only one, which all the items have.
 }
 
 // Items are written a tile at a time, and hole by hole, in loops that are short and have nothing to decide.
-// Each item has a slot of its own there, so a write may spill past its end.
+// Each item has a slot of its own there, with room for the longest that it could be and for what spills past its end. So the loops check no bounds.
 const (
 	tileItems, tileBytes = 64, 16 << 10
-	// shortBytes are copied without a call.
-	shortBytes = 2 * wordBytes
 	// numberBytes is the longest that a number can be, with its sign and its point.
 	numberBytes = maxDigits + 2
 )
 
-func (d *decoder) byTemplate(c *column, count, room int) {
-	taken, firstHole := d.spare.taken, len(d.holes)
-	defer func() {
-		clear(d.holes[firstHole:])
-		d.spare.taken, d.holes = taken, d.holes[:firstHole]
-	}()
-	size, misfits := d.int(room), d.spare.take()
-	var misfitsAt []byte
+// filledTemplate is a column that has been read, and whose items are yet to be written.
+type filledTemplate struct {
+	count, size int // Of all the items.
+	misfits     *column
+	misfitsAt   []byte
+
+	holes []filledHole
+	first int    // Of the items that fit, the one with which the holes' lists begin.
+	last  []byte // The text after the last hole.
+	slot  int    // Room for any item that fits.
+
+	spareBefore, holesBefore int
+}
+
+func (d *decoder) byTemplate(c *column, count, room int, w window) {
+	t := d.readTemplate(count, room, w)
+	defer d.dropTemplate(&t)
+	if !d.failed {
+		d.writeItems(c, &t, w)
+	}
+}
+
+// readTemplate returns one that can write the items of a window, and must be dropped.
+func (d *decoder) readTemplate(count, room int, w window) filledTemplate {
+	t := filledTemplate{spareBefore: d.spare.taken, holesBefore: len(d.holes), count: count, size: d.int(room)}
+	t.misfits = d.spare.take()
 	if n := d.int(count - 1); n > 0 {
-		misfitsAt = d.list(&d.spare.take().data, n)
-		d.column(misfits, n, size)
+		t.misfitsAt = d.list(&d.spare.take().data, n)
+		d.column(t.misfits, n, t.size)
+		for i := 0; i < n && !d.failed; i++ {
+			at := getWord(t.misfitsAt, i*wordBytes)
+			d.require(at < uint64(count) && (i == 0 || at > getWord(t.misfitsAt, (i-1)*wordBytes)))
+		}
 	}
-	last := d.readHoles(count-misfits.count, size-misfits.size())
 	if d.failed {
-		return
+		return t
 	}
-	holes, fitting := d.holes[firstHole:], count-misfits.count
-	slot := len(last) + shortBytes
-	for i := range holes {
-		slot += len(holes[i].before) + holes[i].longest()
+	fitting := window{w.from - t.misfitsBefore(w.from), w.to - t.misfitsBefore(w.to)}
+	t.first, t.last = fitting.from, d.readHoles(count-t.misfits.count, t.size-t.misfits.size(), fitting)
+	t.holes, t.slot = d.holes[t.holesBefore:], len(t.last)+unchecked.SpillBytes
+	for i := range t.holes {
+		t.slot += len(t.holes[i].before) + t.holes[i].longest()
 	}
-	ends := make([]uint32, tileItems)[:min(max(tileBytes/slot, 1), tileItems)]
-	d.tile = resize(d.tile, slot*len(ends))
-	out := textWriter{data: resize(c.data, size+shortBytes), places: resize(c.places, count)[:0], misfits: misfits, misfitsAt: misfitsAt}
-	for first := 0; first < fitting && !d.failed; first += len(ends) {
-		ends = ends[:min(len(ends), fitting-first)]
+	return t
+}
+
+func (d *decoder) dropTemplate(t *filledTemplate) {
+	clear(d.holes[t.holesBefore:])
+	d.spare.taken, d.holes = t.spareBefore, d.holes[:t.holesBefore]
+}
+
+func (t *filledTemplate) misfitsBefore(item int) int {
+	return sort.Search(t.misfits.count, func(i int) bool { return getWord(t.misfitsAt, i*wordBytes) >= uint64(item) })
+}
+
+// writeItems makes an empty column of the items of a window.
+func (d *decoder) writeItems(c *column, t *filledTemplate, w window) {
+	misfits := window{t.misfitsBefore(w.from), t.misfitsBefore(w.to)}
+	fitting := window{w.from - misfits.from - t.first, w.to - misfits.to - t.first}
+	ends := make([]uint32, tileItems)[:min(max(tileBytes/t.slot, 1), tileItems)]
+	d.tile = resize(d.tile, t.slot*len(ends))
+	out := textWriter{
+		data: resize(c.data, min(t.size, fitting.len()*t.slot+t.misfits.size())+unchecked.SpillBytes), places: resize(c.places, w.len())[:0],
+		misfits: t.misfits, misfitsAt: t.misfitsAt[misfits.from*wordBytes : misfits.to*wordBytes], misfit: misfits.from, first: w.from,
+	}
+	for first := fitting.from; first < fitting.to && !d.failed; first += len(ends) {
+		ends = ends[:min(len(ends), fitting.to-first)]
 		for i := range ends {
-			ends[i] = uint32(i * slot)
+			ends[i] = uint32(i * t.slot)
 		}
-		for i := range holes {
-			putText(d.tile, ends, holes[i].before)
-			d.require(holes[i].put(d.tile, ends, first))
+		for i := range t.holes {
+			d.require(t.holes[i].put(d.tile, ends, first, t.holes[i].before))
 		}
-		putText(d.tile, ends, last)
-		d.require(out.addTile(d.tile, ends, slot))
+		putText(d.tile, ends, t.last)
+		d.require(out.addTile(d.tile, ends, t.slot))
 	}
-	if d.require(!d.failed && out.addMisfits() && out.size == size && len(out.places) == count) {
-		c.data, c.places, c.count = out.data[:size], out.places, count
+	if d.require(!d.failed && out.addMisfits() && (out.size == t.size || w.len() < t.count) && len(out.places) == w.len()) {
+		c.data, c.places, c.count = out.data[:out.size], out.places, w.len()
 		c.narrow()
 	}
 }
 
 // textWriter lays items end to end, with the misfits in their places. Its methods report false if the items are too long.
 type textWriter struct {
-	data      []byte // It has shortBytes to spare.
+	data      []byte // It has unchecked.SpillBytes to spare.
 	size      int
 	places    []place
 	misfits   *column
-	misfitsAt []byte // The indexes of those that are yet to be added.
+	misfitsAt []byte // The indexes of those that are yet to be added,
+	misfit    int    // and the number of the next.
+	first     int    // The index of the first item.
 }
 
 func (w *textWriter) addMisfits() bool {
-	for ; len(w.misfitsAt) > 0 && getWord(w.misfitsAt, 0) == uint64(len(w.places)); w.misfitsAt = w.misfitsAt[wordBytes:] {
-		item := w.misfits.at(w.misfits.count - len(w.misfitsAt)/wordBytes)
-		if w.size+len(item)+shortBytes > len(w.data) {
+	for ; len(w.misfitsAt) > 0 && getWord(w.misfitsAt, 0) == uint64(w.first+len(w.places)); w.misfitsAt, w.misfit = w.misfitsAt[wordBytes:], w.misfit+1 {
+		item := w.misfits.at(w.misfit)
+		if w.size+len(item)+unchecked.SpillBytes > len(w.data) {
 			return false
 		}
 		w.places = append(w.places, place{uint32(w.size), uint32(w.size + len(item))})
@@ -111,26 +162,39 @@ func (w *textWriter) addMisfits() bool {
 }
 
 func (w *textWriter) addTile(tile []byte, ends []uint32, slot int) bool {
-	for i, end := range ends {
-		if len(w.misfitsAt) > 0 && !w.addMisfits() {
+	for start := 0; len(ends) > 0; {
+		n := len(ends)
+		if !w.addMisfits() {
+			return false
+		} else if len(w.misfitsAt) > 0 {
+			n = min(n, int(getWord(w.misfitsAt, 0))-w.first-len(w.places))
+		}
+		if n < 1 || !w.addSlots(tile, start, ends[:n], slot) {
 			return false
 		}
-		item, out := tile[i*slot:end], w.data[w.size:]
-		if len(item)+shortBytes > len(out) {
-			return false
-		} else if len(item) <= shortBytes {
-			*(*[shortBytes]byte)(out) = [shortBytes]byte(item[:shortBytes])
-		} else {
-			copy(out, item)
-		}
-		w.places = append(w.places, place{uint32(w.size), uint32(w.size + len(item))})
-		w.size += len(item)
+		start, ends = start+n*slot, ends[n:]
 	}
 	return true
 }
 
-// readHoles appends to d.holes those of a template that count items fit, and returns the text after the last.
-func (d *decoder) readHoles(count, room int) []byte {
+func (w *textWriter) addSlots(tile []byte, start int, ends []uint32, slot int) bool {
+	from, to, size, room := unchecked.First(tile), unchecked.First(w.data), w.size, len(w.data)-unchecked.SpillBytes
+	w.places = slices.Grow(w.places, len(ends))[:len(w.places)+len(ends)]
+	places := w.places[len(w.places)-len(ends):][:len(ends)]
+	for i, end := range ends {
+		n := int(end) - start
+		if size+n > room {
+			return false
+		}
+		unchecked.Copy(unchecked.Add(to, size), unchecked.Add(from, start), n)
+		places[i], size, start = place{uint32(size), uint32(size + n)}, size+n, start+slot
+	}
+	w.size = size
+	return true
+}
+
+// readHoles appends to d.holes those of a template that count items fit, filled for a window of those. It returns the text after the last.
+func (d *decoder) readHoles(count, room int, w window) []byte {
 	text := d.bytes(d.int(room))
 	for range d.int(min(maxHoles, maxFills/count)) {
 		h := filledHole{kind: holeKind(d.int(int(wordHole))), words: d.spare.take()}
@@ -142,10 +206,10 @@ func (d *decoder) readHoles(count, room int) []byte {
 		if d.failed {
 			break
 		} else if h.kind == wordHole {
-			room -= d.column(h.words, count, room)
+			room -= d.part(h.words, count, room, w)
 		} else {
-			h.values = d.list(&h.words.data, count)
-			h.shapes = d.list(&d.spare.take().data, count)
+			h.values = d.listPart(&h.words.data, count, w)
+			h.shapes, h.shapeStride = d.listOrOne(&d.spare.take().data, count, w)
 		}
 		d.holes = append(d.holes, h)
 	}
@@ -166,42 +230,78 @@ func (h *filledHole) longest() int {
 // The rest write at each of the ends of a tile's items, and move it on.
 
 func putText(tile []byte, ends []uint32, text []byte) {
-	for len(text) > 0 {
-		var short [shortBytes]byte
+	for out := unchecked.First(tile); len(text) > 0; {
+		var short unchecked.Piece
 		n := copy(short[:], text)
 		for i, end := range ends {
-			*(*[shortBytes]byte)(roomAt(tile, end)) = short
+			*(*unchecked.Piece)(unchecked.Add(out, int(end))) = short
 			ends[i] = end + uint32(n)
 		}
 		text = text[n:]
 	}
 }
 
-func roomAt(tile []byte, at uint32) []byte {
-	return tile[int(at) : int(at)+shortBytes : int(at)+shortBytes]
+// numberRun is some of a hole's numbers, and the last of the text before each.
+type numberRun struct {
+	text           unchecked.Piece
+	textBytes      uint32
+	values, shapes unchecked.Pointer
+	shapeStride    int
 }
 
-// put writes what the items from the first on have in the hole. It reports false if that is malformed.
-func (h *filledHole) put(tile []byte, ends []uint32, first int) bool {
-	if h.kind == wordHole {
-		for i, end := range ends {
-			ends[i] += uint32(copy(tile[end:], h.words.at(first+i)))
+// putMost writes all but the last Piece of a text, and returns that.
+func putMost(tile []byte, ends []uint32, text []byte) (last unchecked.Piece, size uint32) {
+	early := max(len(text)-len(last), 0)
+	putText(tile, ends, text[:early])
+	size = uint32(copy(last[:], text[early:]))
+	return last, size
+}
+
+func putWords(tile []byte, ends []uint32, text []byte, words *column, first int) {
+	last, size := putMost(tile, ends, text)
+	words.data = slices.Grow(words.data, unchecked.SpillBytes)
+	out, data := unchecked.First(tile), unchecked.First(words.data)
+	if words.uneven() {
+		for i, p := range words.places[first:][:len(ends)] {
+			at := unchecked.Add(out, int(ends[i]))
+			*(*unchecked.Piece)(at) = last
+			unchecked.Copy(unchecked.Add(at, int(size)), unchecked.Add(data, int(p.from)), int(p.to-p.from))
+			ends[i] += size + p.to - p.from
 		}
+		return
+	}
+	_ = words.at(first + len(ends) - 1)
+	for i, from, width := 0, first*words.stride, words.width; i < len(ends); i, from = i+1, from+words.stride {
+		at := unchecked.Add(out, int(ends[i]))
+		*(*unchecked.Piece)(at) = last
+		unchecked.Copy(unchecked.Add(at, int(size)), unchecked.Add(data, from), width)
+		ends[i] += size + uint32(width)
+	}
+}
+
+// put writes a text, and what the items from the first on have in the hole. It reports false if that is malformed.
+func (h *filledHole) put(tile []byte, ends []uint32, first int, text []byte) bool {
+	if h.kind == wordHole {
+		putWords(tile, ends, text, h.words, first)
 		return true
 	}
+	run := numberRun{shapeStride: h.shapeStride}
+	run.text, run.textBytes = putMost(tile, ends, text)
+	values, shapes := h.values[first*wordBytes:(first+len(ends))*wordBytes], h.shapes[first*h.shapeStride:(first+len(ends)-1)*h.shapeStride+wordBytes]
 	for i := 0; i < len(ends); i++ {
 		// Each of these stops at a number that is not of the usual sort.
-		values, shapes := h.values[(first+i)*wordBytes:], h.shapes[(first+i)*wordBytes:]
-		switch {
+		run.values, run.shapes = unchecked.First(values[i*wordBytes:]), unchecked.First(shapes[i*h.shapeStride:])
+		switch out := unchecked.First(tile); {
 		case h.kind == hexHole:
-			i += putHexes(tile, ends[i:], values, shapes)
+			i += run.putHexes(out, ends[i:])
 		case h.scale == 0:
-			i += putIntegers(tile, ends[i:], values, shapes)
+			i += run.putIntegers(out, ends[i:])
 		case h.scale <= wordBytes:
-			i += putDecimals(tile, ends[i:], values, shapes, uint64(h.scale))
+			i += run.putDecimals(out, ends[i:], uint64(h.scale))
 		}
 		if i < len(ends) {
-			end, ok := h.putNumber(tile, int(ends[i]), getWord(h.values, (first+i)*wordBytes), getWord(h.shapes, (first+i)*wordBytes))
+			at := int(ends[i]) + copy(tile[ends[i]:], run.text[:run.textBytes])
+			end, ok := h.putNumber(tile, at, getWord(values, i*wordBytes), getWord(shapes, i*h.shapeStride))
 			if !ok {
 				return false
 			}
@@ -211,53 +311,63 @@ func (h *filledHole) put(tile []byte, ends []uint32, first int) bool {
 	return true
 }
 
-func putIntegers(tile []byte, ends []uint32, values, shapes []byte) int {
+func (r *numberRun) putIntegers(tile unchecked.Pointer, ends []uint32) int {
+	values, shapes, stride, textBytes := r.values, r.shapes, r.shapeStride, r.textBytes
 	for i, end := range ends {
 		var digits uint64
-		value, shape := getWord(values, i*wordBytes), getWord(shapes, i*wordBytes)
-		switch {
-		case shape <= 3 && value < uint64(len(threeDigits)):
-			digits = uint64(threeDigits[value]) << 40
-		case shape <= wordBytes && value < 1e8:
-			digits = eightDigits(value)
-		default:
+		value, shape := unchecked.Word(values, i*wordBytes), unchecked.Word(shapes, i*stride)
+		if shape > wordBytes || value >= 1e8 {
 			return i
+		} else if shape <= 4 && value < 1e4 {
+			digits = fourDigits(value) << 32
+		} else {
+			digits = eightDigits(value)
 		}
-		putWord(tile, int(end), digits>>(-8*int64(shape)&63))
+		*(*unchecked.Piece)(unchecked.Add(tile, int(end))) = r.text
+		end += textBytes
+		unchecked.PutWord(tile, int(end), digits>>(-8*int64(shape)&63))
 		ends[i] = end + uint32(shape)
 	}
 	return len(ends)
 }
 
-func putDecimals(tile []byte, ends []uint32, values, shapes []byte, scale uint64) int {
+func (r *numberRun) putDecimals(tile unchecked.Pointer, ends []uint32, scale uint64) int {
 	unit, unused := powersOfTen[scale], 8*(wordBytes-scale)
+	inverse := math.MaxUint64/unit + 1 // It divides exactly any value that has at most three digits before the point, and makes no other seem to.
 	for i, end := range ends {
-		value, shape := getWord(values, i*wordBytes), getWord(shapes, i*wordBytes)
-		if int64(value) < 0 {
-			tile[end], end, value = '-', end+1, -value
+		value, shape := unchecked.Word(r.values, i*wordBytes), unchecked.Word(r.shapes, i*r.shapeStride)
+		*(*unchecked.Piece)(unchecked.Add(tile, int(end))) = r.text
+		if end += r.textBytes; int64(value) < 0 {
+			*(*byte)(unchecked.Add(tile, int(end))), end, value = '-', end+1, -value
 		}
-		above, whole, fraction := value/unit, shape%fractionShape, shape/fractionShape
+		above, _ := bits.Mul64(value, inverse)
+		below, whole, fraction := value-above*unit, shape%fractionShape, shape/fractionShape
 		if whole > 3 || above >= uint64(len(threeDigits)) || fraction-1 >= scale {
 			return i
 		}
-		room := roomAt(tile, end)
-		putWord(room, 0, (uint64(threeDigits[above])|'.'<<24)>>(8*(3-whole)&31))
-		putWord(room, int(whole&3)+1, eightDigits(value-above*unit)>>(unused&63))
-		ends[i] = end + uint32(whole+1+fraction)
+		unchecked.PutWord(tile, int(end), (uint64(threeDigits[above])|'.'<<24)>>(8*(3-whole)&31))
+		if end += uint32(whole) + 1; scale <= 4 {
+			below = fourDigits(below) << 32
+		} else {
+			below = eightDigits(below)
+		}
+		unchecked.PutWord(tile, int(end), below>>(unused&63))
+		ends[i] = end + uint32(fraction)
 	}
 	return len(ends)
 }
 
-func putHexes(tile []byte, ends []uint32, values, shapes []byte) int {
+func (r *numberRun) putHexes(tile unchecked.Pointer, ends []uint32) int {
 	for i, end := range ends {
-		value, shape := getWord(values, i*wordBytes), getWord(shapes, i*wordBytes)
+		value, shape := unchecked.Word(r.values, i*wordBytes), unchecked.Word(r.shapes, i*r.shapeStride)
 		if shape > hexDigits {
 			return i
 		}
-		room := roomAt(tile, end)
+		*(*unchecked.Piece)(unchecked.Add(tile, int(end))) = r.text
+		end += r.textBytes
 		value <<= 4 * (hexDigits - shape) & 63
-		putWord(room, 0, eightNibbles(value>>32))
-		putWord(room, wordBytes, eightNibbles(value&0xffffffff))
+		unchecked.PutWord(tile, int(end), eightNibbles(value>>32))
+		unchecked.PutWord(tile, int(end)+wordBytes, eightNibbles(value&0xffffffff))
 		ends[i] = end + uint32(shape)
 	}
 	return len(ends)

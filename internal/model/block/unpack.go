@@ -3,29 +3,27 @@ package block
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/terntables/tern/internal/base/unchecked"
 )
 
-// numbers decodes what appendNumbers wrote to count words of out, which start
-// stride bytes apart, in order. It need write only the words from <= i < to.
-func (d *decoder) numbers(out []byte, stride, count, from, to int) {
+// numbers decodes a window of the count numbers that appendNumbers wrote, to words of out that start stride bytes apart.
+// The window must be aligned.
+func (d *decoder) numbers(out []byte, stride, count int, w window) {
 	p := d.packing()
+	var jumps []uint64
 	if p.flags&packJumps != 0 {
-		d.readJumps(count)
+		p.origin += d.readJumps(count, w) * p.scale
+		jumps = d.jumps
 	}
 	packed := d.padded(packedBytes(count, p.width))
 	if d.failed {
 		return
 	}
-	var jumps []uint64
-	if p.flags&packJumps != 0 {
-		jumps = d.jumps[:to]
+	if w.from > 0 {
+		packed = p.skip(packed, w.from)
 	}
-	from &^= 7 // The residuals of eight numbers fill whole bytes.
-	if from > 0 {
-		packed, jumps = p.skip(packed, jumps, from)
-		out = out[from*stride:]
-	}
-	count = to - from
+	count = w.len()
 	end := count * stride
 	switch {
 	case p.flags&packJumps != 0:
@@ -43,21 +41,14 @@ func (d *decoder) numbers(out []byte, stride, count, from, to int) {
 	}
 }
 
-// skip makes p the packing of the numbers after the first n, and returns their residuals and
-// jumps. n is a multiple of eight.
-func (p *packing) skip(packed []byte, jumps []uint64, n int) (restPacked []byte, restJumps []uint64) {
+// skip makes p the packing of the numbers after the first n, but for their jumps, and returns their residuals. n is a multiple of eight.
+func (p *packing) skip(packed []byte, n int) []byte {
 	sum := p.step * uint64(n)
-	if p.flags&packDelta != 0 {
+	if p.flags&packDelta != 0 && p.width > 0 {
 		sum += sumResiduals(packed, uint(p.width), n)
 	}
-	if p.flags&packJumps != 0 {
-		for _, jump := range jumps[:n] {
-			sum += jump
-		}
-		jumps = jumps[n:]
-	}
 	p.origin += sum * p.scale
-	return packed[n*p.width/8:], jumps
+	return packed[n*p.width/8:]
 }
 
 // sumResiduals adds up the first n, which is a multiple of four.
@@ -76,27 +67,31 @@ func sumResiduals(packed []byte, width uint, n int) (sum uint64) {
 	return sum
 }
 
-// readJumps sets d.jumps to what each of count residuals lacks, which for most is 0.
-func (d *decoder) readJumps(count int) {
-	d.jumps = resize(d.jumps, count)
+// readJumps sets d.jumps to what each residual of a window lacks, which for most is 0. It returns the sum of the jumps before those.
+func (d *decoder) readJumps(count int, w window) (before uint64) {
+	d.jumps = resize(d.jumps, w.len())
 	clear(d.jumps)
 	jumps, rest := d.jumps, d.rest
 	for at := 0; ; {
 		gap, n := binary.Uvarint(rest)
 		if !d.require(n > 0 && gap < uint64(count-at)) {
-			return
+			return 0
 		}
 		rest = rest[n:]
 		if gap == 0 {
 			d.rest = rest
-			return
+			return before
 		}
 		zigzag, n := binary.Uvarint(rest)
 		if !d.require(n > 0) {
-			return
+			return 0
 		}
 		at, rest = at+int(gap), rest[n:]
-		jumps[at] = zigzag>>1 ^ -(zigzag & 1)
+		if jump := zigzag>>1 ^ -(zigzag & 1); at < w.from {
+			before += jump
+		} else if at < w.to {
+			jumps[at-w.from] = jump
+		}
 	}
 }
 
@@ -145,8 +140,17 @@ func unpackWords(out []byte, stride int, packed []byte, origin uint64) {
 	}
 }
 
+// checkRoom panics unless a word can be read at each of count residuals, and written for each.
+func (p *packing) checkRoom(out []byte, stride int, packed []byte, count int) (to, from unchecked.Pointer) {
+	if count > 0 {
+		_, _ = out[(count-1)*stride+wordBytes-1], packed[(count-1)*p.width/8+wordBytes-1]
+	}
+	return unchecked.First(out), unchecked.First(packed)
+}
+
 // unpack decodes a list without jumps. Narrow residuals are read four to a word.
 func (p *packing) unpack(out []byte, stride int, packed []byte, end int) {
+	to, from := p.checkRoom(out, stride, packed, end/stride)
 	last, step, scale, width := p.origin, p.step*p.scale, p.scale, uint(p.width)
 	at, bit, mask := 0, uint(0), uint64(1)<<width-1
 	foursEnd := 0
@@ -155,60 +159,61 @@ func (p *packing) unpack(out []byte, stride int, packed []byte, end int) {
 	}
 	if p.flags&packDelta == 0 {
 		for ; at < foursEnd; at, bit = at+stride, bit+4*width {
-			word := getWord(packed, int(bit/8)) >> (bit % 8)
-			putWord(out, at, last+word&mask*scale)
+			word := unchecked.Word(from, int(bit/8)) >> (bit % 8)
+			unchecked.PutWord(to, at, last+word&mask*scale)
 			at, word = at+stride, word>>(width&63)
-			putWord(out, at, last+word&mask*scale)
+			unchecked.PutWord(to, at, last+word&mask*scale)
 			at, word = at+stride, word>>(width&63)
-			putWord(out, at, last+word&mask*scale)
+			unchecked.PutWord(to, at, last+word&mask*scale)
 			at, word = at+stride, word>>(width&63)
-			putWord(out, at, last+word&mask*scale)
+			unchecked.PutWord(to, at, last+word&mask*scale)
 		}
 		for ; at < end; at, bit = at+stride, bit+width {
-			putWord(out, at, last+getWord(packed, int(bit/8))>>(bit%8)&mask*scale)
+			unchecked.PutWord(to, at, last+unchecked.Word(from, int(bit/8))>>(bit%8)&mask*scale)
 		}
 		return
 	}
 	for ; at < foursEnd; at, bit = at+stride, bit+4*width {
-		word := getWord(packed, int(bit/8)) >> (bit % 8)
+		word := unchecked.Word(from, int(bit/8)) >> (bit % 8)
 		last += step + word&mask*scale
-		putWord(out, at, last)
+		unchecked.PutWord(to, at, last)
 		at, word = at+stride, word>>(width&63)
 		last += step + word&mask*scale
-		putWord(out, at, last)
+		unchecked.PutWord(to, at, last)
 		at, word = at+stride, word>>(width&63)
 		last += step + word&mask*scale
-		putWord(out, at, last)
+		unchecked.PutWord(to, at, last)
 		at, word = at+stride, word>>(width&63)
 		last += step + word&mask*scale
-		putWord(out, at, last)
+		unchecked.PutWord(to, at, last)
 	}
 	for ; at < end; at, bit = at+stride, bit+width {
-		last += step + getWord(packed, int(bit/8))>>(bit%8)&mask*scale
-		putWord(out, at, last)
+		last += step + unchecked.Word(from, int(bit/8))>>(bit%8)&mask*scale
+		unchecked.PutWord(to, at, last)
 	}
 }
 
 func (p *packing) unpackJumps(out []byte, stride int, packed []byte, jumps []uint64) {
+	to, from := p.checkRoom(out, stride, packed, len(jumps))
 	last, step, scale, width := p.origin, p.step, p.scale, uint(p.width)
 	at, bit, mask := 0, uint(0), uint64(1)<<width-1
 	switch {
 	case width == 0:
 		for _, jump := range jumps {
 			last += (step + jump) * scale
-			putWord(out, at, last)
+			unchecked.PutWord(to, at, last)
 			at += stride
 		}
 	case p.flags&packDelta != 0:
 		for _, jump := range jumps {
-			last += (step + jump + getWord(packed, int(bit/8))>>(bit%8)&mask) * scale
-			putWord(out, at, last)
+			last += (step + jump + unchecked.Word(from, int(bit/8))>>(bit%8)&mask) * scale
+			unchecked.PutWord(to, at, last)
 			at, bit = at+stride, bit+width
 		}
 	default: // The format allows it, though our encoder never writes it.
 		for _, jump := range jumps {
 			last += jump * scale
-			putWord(out, at, last+getWord(packed, int(bit/8))>>(bit%8)&mask*scale)
+			unchecked.PutWord(to, at, last+unchecked.Word(from, int(bit/8))>>(bit%8)&mask*scale)
 			at, bit = at+stride, bit+width
 		}
 	}

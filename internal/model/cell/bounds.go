@@ -2,6 +2,7 @@ package cell
 
 import (
 	"bytes"
+	"sort"
 
 	"github.com/terntables/tern/internal/model/keys"
 )
@@ -10,6 +11,12 @@ import (
 func ColumnKey(family, qualifier []byte) []byte {
 	key := append(make([]byte, 0, len(family)+1+len(qualifier)), family...)
 	return append(append(key, 0), qualifier...)
+}
+
+// Before reports whether the cell's ColumnKey is less than a key.
+func (c *Cell) Before(columnKey []byte) bool {
+	var room [64]byte
+	return string(append(append(append(room[:0], c.Family...), 0), c.Qualifier...)) < string(columnKey)
 }
 
 // FamilyColumns returns the keys of all the columns of a family.
@@ -46,6 +53,15 @@ func (b Bounds) Hull(o *Bounds) Bounds {
 	}
 	return b
 }
+
+// ColumnsAmong returns which of n puts of one row, in their order, are in b.Columns.
+func (b *Bounds) ColumnsAmong(n int, put func(i int) *Cell) (from, to int) {
+	from = sort.Search(n, func(i int) bool { return !put(i).Before(b.Columns.Start) })
+	return from, from + sort.Search(n-from, func(i int) bool { return len(b.Columns.End) > 0 && !put(from+i).Before(b.Columns.End) })
+}
+
+// LimitsColumns reports whether b, which may be nil, leaves any out.
+func (b *Bounds) LimitsColumns() bool { return b != nil && len(b.Columns.Start)+len(b.Columns.End) > 0 }
 
 // Misses reports whether b holds no timestamp from oldest to newest.
 func (b *Bounds) Misses(oldest, newest int64) bool { return newest < b.From || oldest >= b.Until }

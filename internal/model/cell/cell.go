@@ -74,8 +74,10 @@ func CompareInRow(a, b *Cell) int {
 	}
 	if c := bytes.Compare(a.Qualifier, b.Qualifier); c != 0 {
 		return c
+	} else if a.Kind != b.Kind {
+		return cmp.Compare(a.Kind, b.Kind)
 	}
-	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(b.Timestamp, a.Timestamp))
+	return cmp.Compare(b.Timestamp, a.Timestamp)
 }
 
 // Size is about how many bytes the cell takes before compression.
@@ -128,4 +130,9 @@ func (c *Cell) Label() (label, value []byte) {
 	}
 	end := min(1+int(c.Value[0]), len(c.Value))
 	return c.Value[1:end], c.Value[end:]
+}
+
+// InColumnOf reports whether c has the family and the qualifier of another cell.
+func (c *Cell) InColumnOf(other *Cell) bool {
+	return bytes.Equal(c.Qualifier, other.Qualifier) && bytes.Equal(c.Family, other.Family)
 }

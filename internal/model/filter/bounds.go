@@ -45,7 +45,7 @@ func (t *Tree) versions() (newest int, whole bool) {
 			}
 		}
 		return 0, true
-	case PassAll, RowRegex, FamilyRegex, QualifierRegex, ColumnRange, StripValue:
+	case PassAll, RowRegex, RowShard, FamilyRegex, QualifierRegex, ColumnRange, StripValue:
 		return 0, true
 	}
 	return 0, false
@@ -63,7 +63,7 @@ func (t *Tree) rowCells() (first int, whole bool) {
 			}
 		}
 		return 0, true
-	case PassAll, RowRegex, StripValue:
+	case PassAll, RowRegex, RowShard, StripValue:
 		return 0, true
 	}
 	return 0, false

@@ -53,6 +53,10 @@ func (t *Tree) checkArguments() error {
 		if !(t.Probability > 0 && t.Probability < 1) {
 			return fmt.Errorf("the probability of a row sample is %v: it must lie strictly between 0 and 1", t.Probability)
 		}
+	case RowShard:
+		if t.From < 0 || t.From >= int64(t.Count) {
+			return fmt.Errorf("there is no shard %d of %d: they count from 0", t.From, t.Count)
+		}
 	case FamilyRegex:
 		if bytes.ContainsRune(t.Text, ':') {
 			return errors.New("a pattern for families cannot contain ':'")

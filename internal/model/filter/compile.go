@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/terntables/tern/internal/base/charge"
 	"github.com/terntables/tern/internal/model/cell"
 )
@@ -49,6 +51,8 @@ func (c *compiler) compile(t *Tree) (step, error) {
 		return sink, nil
 	case RowSample:
 		return sampleRows(t.Probability), nil
+	case RowShard:
+		return keepRows(func(key []byte) bool { return xxhash.Sum64(key)%uint64(t.Count) == uint64(t.From) }), nil
 	case RowRegex, FamilyRegex, QualifierRegex, ValueRegex:
 		return c.compileRegex(t)
 	case ColumnRange:

@@ -45,6 +45,8 @@ const (
 
 	StripValue // Makes every value empty.
 	Label      // Marks every cell with Text.
+
+	RowShard // Keeps the rows whose key's XXH64, modulo Count, is From. Bigtable has no such filter.
 )
 
 // Tree is a filter as a client sends it. The zero Tree lets every cell through.

@@ -18,7 +18,11 @@ type Range struct {
 }
 
 // After returns the smallest key that is greater than key.
-func After(key []byte) []byte { return append(slices.Clip(key), 0) }
+func After(key []byte) []byte {
+	after := make([]byte, len(key)+1) // Appending would double its size, and every slice of a tablet keeps one.
+	copy(after, key)
+	return after
+}
 
 // Single returns the range that holds only key.
 func Single(key []byte) Range { return Range{Start: key, End: After(key)} }
@@ -87,7 +91,7 @@ func (r Range) String() string { return "[" + Quote(r.Start) + ", " + Quote(r.En
 // no ranges holds no keys: it never stands for a whole table.
 type Set []Range
 
-// NewSet returns the union of ranges.
+// NewSet returns the union of ranges. Those that only touch stay apart, so a list of prefixes is still one.
 func NewSet(ranges ...Range) Set {
 	sorted := slices.DeleteFunc(slices.Clone(ranges), Range.Empty)
 	slices.SortFunc(sorted, func(a, b Range) int { return bytes.Compare(a.Start, b.Start) })
@@ -126,19 +130,43 @@ func (s Set) Intersect(r Range) Set {
 	return out
 }
 
-// Without returns the keys of s that are in none of the holes.
-func (s Set) Without(holes ...Range) Set {
-	for _, hole := range holes {
-		var rest Set
-		for _, r := range s {
-			if bytes.Compare(r.Start, hole.Start) < 0 {
-				rest = append(rest, r.Intersect(Range{End: hole.Start}))
-			}
-			if len(hole.End) > 0 && Below(hole.End, r.End) {
-				rest = append(rest, r.Intersect(Range{Start: hole.End}))
-			}
-		}
-		s = rest
+// Overlaps reports whether s has some key of r.
+func (s Set) Overlaps(r Range) bool { return len(s.Overlapping(r)) > 0 }
+
+// Hull returns the least range that covers a set which is not empty.
+func (s Set) Hull() Range { return Range{Start: s[0].Start, End: s[len(s)-1].End} }
+
+// Bytes is the length of all its bounds.
+func (s Set) Bytes() (total int) {
+	for _, r := range s {
+		total += len(r.Start) + len(r.End)
 	}
-	return s
+	return total
+}
+
+// Clone returns a copy that shares no memory with s.
+func (s Set) Clone() Set {
+	clone := make(Set, len(s))
+	for i, r := range s {
+		clone[i] = Range{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
+	}
+	return clone
+}
+
+// Without returns the keys of s that are in none of the holes.
+func (s Set) Without(holes ...Range) (rest Set) {
+	all := NewSet(holes...)
+	for _, r := range s {
+		open := true
+		for _, hole := range all.Overlapping(r) {
+			if bytes.Compare(r.Start, hole.Start) < 0 {
+				rest = append(rest, Range{Start: r.Start, End: hole.Start})
+			}
+			r.Start, open = hole.End, len(hole.End) > 0
+		}
+		if open && !r.Empty() {
+			rest = append(rest, r)
+		}
+	}
+	return rest
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -34,13 +35,16 @@ func Escape(raw []byte) string { return string(AppendEscaped(nil, raw, `\x`)) }
 
 // AppendEscaped is Escape into a slice, with mark in place of \x.
 func AppendEscaped(out, raw []byte, mark string) []byte {
+	if !slices.ContainsFunc(raw, func(b byte) bool { return b < ' ' || b > '~' || b == '\\' }) {
+		return append(out, raw...)
+	}
 	isText := IsText(raw)
 	for len(raw) > 0 {
 		r, size := rune(raw[0]), 1
 		if isText {
 			r, size = utf8.DecodeRune(raw)
 		}
-		shown := r >= ' ' && r <= '~' && r != '\\' || isText && r > '~' && isShown(r)
+		shown := r >= ' ' && r <= '~' && r != '\\' || isText && r > '~' && IsShown(r)
 		for _, b := range raw[:size] {
 			if shown {
 				out = append(out, b)
@@ -60,8 +64,8 @@ func IsText(raw []byte) bool { return utf8.Valid(raw) && !bytes.ContainsFunc(raw
 // isBinary reports whether r is a control character that no text has. Colours in a log begin with ESC.
 func isBinary(r rune) bool { return r < ' ' && !unicode.IsSpace(r) && r != '\x1b' }
 
-// isShown leaves out the characters that break a line or steer a terminal. Joiners and soft hyphens are parts of words.
-func isShown(r rune) bool {
+// IsShown leaves out the characters that break a line or steer a terminal. Joiners and soft hyphens are parts of words.
+func IsShown(r rune) bool {
 	return unicode.IsGraphic(r) || unicode.Is(unicode.Join_Control, r) || r == '\u00ad'
 }
 

@@ -26,17 +26,18 @@ const RowEnd = "]}\n"
 // AppendCellJSON appends a cell to a row's line of JSON. The first begins the line.
 func AppendCellJSON(out []byte, c *cell.Cell, first bool) []byte {
 	if first {
-		out = append(appendString(append(out, `{"key":"`...), c.Row), `","cells":[`...)
+		out = append(AppendString(append(out, `{"key":"`...), c.Row), `","cells":[`...)
 	} else {
 		out = append(out, ',')
 	}
-	out = appendString(append(out, `{"family":"`...), c.Family)
-	out = appendString(append(out, `","qualifier":"`...), c.Qualifier)
+	out = AppendString(append(out, `{"family":"`...), c.Family)
+	out = AppendString(append(out, `","qualifier":"`...), c.Qualifier)
 	out = strconv.AppendInt(append(out, `","timestamp":`...), c.Timestamp, 10)
-	return append(appendString(append(out, `,"value":"`...), c.Value), `"}`...)
+	return append(AppendString(append(out, `,"value":"`...), c.Value), `"}`...)
 }
 
-func appendString(out, raw []byte) []byte {
+// AppendString appends what stands between the quotation marks of a JSON string.
+func AppendString(out, raw []byte) []byte {
 	start := len(out)
 	if out = keys.AppendEscaped(out, raw, `\\x`); bytes.IndexByte(raw, '"') >= 0 {
 		out = append(out[:start], bytes.ReplaceAll(out[start:], []byte(`"`), []byte(`\"`))...)

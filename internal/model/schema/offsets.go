@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"encoding/json"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -104,6 +105,15 @@ func (o Offsets) With(later ...Offset) Offsets {
 		o.Feeds[i].Positions = append(o.Feeds[i].Positions, offset.Position)
 	}
 	return o
+}
+
+// MaxOffsetsBytes keeps a record that has offsets within what etcd takes. It is enough for 10,000 partitions.
+const MaxOffsetsBytes = 640 << 10
+
+// Fit reports whether they take no more than MaxOffsetsBytes.
+func (o Offsets) Fit() bool {
+	stored, _ := json.Marshal(o) // Nothing in them can fail.
+	return len(stored) <= MaxOffsetsBytes
 }
 
 // Restored takes the offsets of a backup or a point, and returns those of a table that is made from it.

@@ -4,6 +4,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -36,6 +37,14 @@ type Table struct {
 	TierAfter time.Duration `cbor:",omitempty" json:",omitempty"`
 	// MaxBytes, unless it is zero, is the size at which the table takes no more cells. It is from cluster version 4 on.
 	MaxBytes int64 `cbor:",omitempty" json:",omitempty"`
+	// MaxFuture, unless it is zero, is how far ahead a new cell may be stamped. It is from cluster version 7 on.
+	MaxFuture time.Duration `cbor:",omitempty" json:",omitempty"`
+	// Stream, unless it is zero, is the change stream for which the table's writes are logged. It is from cluster version 7 on. No copy has it.
+	Stream ids.Stream `cbor:",omitempty" json:",omitempty"`
+	// ReadOnly refuses all writes and drops of rows. It is from cluster version 7 on. No copy has it.
+	ReadOnly bool `cbor:",omitempty" json:",omitempty"`
+	// Replica is nil unless the table follows one of another cluster. The same holds for it.
+	Replica *Replica `cbor:",omitempty" json:",omitempty"`
 	// Backup is the one that the table holds, or that it was restored from.
 	Backup *Backup `cbor:",omitempty" json:",omitempty"`
 	// Offsets are those that the table began with. In a backup or a point, they are those from just before it.
@@ -139,7 +148,7 @@ func (t Table) Alter(changes []Change) (Table, error) {
 		return Table{}, errs.New(errs.Invalid, "table %q would have %d families; the limit is %d",
 			t.Name, len(t.Families), MaxFamilies)
 	}
-	if err := t.checkTiering(); err != nil {
+	if err := cmp.Or(t.checkTiering(), t.checkFuture()); err != nil {
 		return Table{}, err
 	}
 	return t, nil

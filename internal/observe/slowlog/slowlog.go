@@ -1,4 +1,4 @@
-// Package slowlog logs each slow request, with where its time went.
+// Package slowlog logs each slow request, with whose it was and where its time went.
 //
 // A request carries a [Trace], and the code that serves it names each step as that ends. A fast
 // request pays one reading of the clock for each step, and no allocation.
@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/terntables/tern/internal/observe/top"
 )
 
 const (
@@ -35,6 +38,15 @@ type Trace struct {
 	counted time.Duration // The sum of the steps.
 	steps   [maxSteps]step
 	n       int
+	call    Call
+}
+
+// Call is who asked for what, and the work that it took.
+type Call struct {
+	Host    string
+	Token   string // Its name, if there is one.
+	Request any    // Nil unless it was decoded and allowed.
+	Work    top.Work
 }
 
 type step struct {
@@ -60,6 +72,49 @@ func (t *Trace) Begin(at time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.began, t.counted, t.n = at, 0, 0
+}
+
+// From names the host of all the trace's requests. It comes before the first.
+func (t *Trace) From(addr net.Addr) { t.call.Host = HostOf(addr) }
+
+// Host returns that host. The trace may be nil.
+func (t *Trace) Host() string {
+	if t == nil {
+		return ""
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.call.Host
+}
+
+// HostOf leaves out the port, which differs for each of a caller's connections.
+func HostOf(addr net.Addr) string {
+	if addr == nil {
+		return ""
+	}
+	host, _, _ := net.SplitHostPort(addr.String())
+	return cmp.Or(host, addr.String())
+}
+
+// About is told the request, and the name of its caller's token. Only the goroutine that ends the trace may call it.
+func (t *Trace) About(request any, token string) { t.call.Request, t.call.Token = request, token }
+
+// Did adds to the request's work.
+func (t *Trace) Did(work top.Work) {
+	if t != nil {
+		t.mu.Lock()
+		t.call.Work = t.call.Work.Plus(work)
+		t.mu.Unlock()
+	}
+}
+
+// takeCall lets go of the request, which an idle connection must not keep.
+func (t *Trace) takeCall() Call {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	call := t.call
+	t.call = Call{Host: call.Host}
+	return call
 }
 
 // Spent gives a step the time since the last one ended. The times of steps with one name add up.
@@ -118,6 +173,10 @@ type Log struct {
 	Logger *slog.Logger
 	// Pressure, unless it is nil, describes how short the machine has lately been of cores, memory and disk time.
 	Pressure func() string
+	// Count, unless it is nil, is told of every request as it ends.
+	Count func(name string, call Call, err error)
+	// Describe, unless it is nil, returns the attributes that say what a slow request was about.
+	Describe func(Call) []any
 
 	total atomic.Int64
 	mu    sync.Mutex
@@ -134,6 +193,10 @@ type kind struct {
 
 // End logs a request that has ended, if it was slow.
 func (l *Log) End(name string, t *Trace, took time.Duration, err error) {
+	call := t.takeCall()
+	if l != nil && l.Count != nil {
+		l.Count(name, call, err)
+	}
 	if l == nil || took < Threshold {
 		return
 	}
@@ -143,6 +206,9 @@ func (l *Log) End(name string, t *Trace, took time.Duration, err error) {
 		return
 	}
 	attrs := []any{"request", name, "took", took.Round(time.Millisecond), "steps", t.describe(took)}
+	if l.Describe != nil {
+		attrs = append(attrs, l.Describe(call)...)
+	}
 	if err != nil {
 		attrs = append(attrs, "failed", true) // Its text may quote a customer's row.
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 // All stands for every table, those yet to be made too, and for the cluster itself.
@@ -39,10 +40,14 @@ func CompanionOf(name string) (table string, isCompanion bool) {
 type Grants struct {
 	Read  []string `json:"read,omitempty"`
 	Write []string `json:"write,omitempty"` // Does not include reading.
-	// Admin includes both. On All it includes everything but the calls between nodes.
+	// Follow includes reading. Its bearers tell how far a second site has come, which consistency tokens go by.
+	Follow []string `json:"follow,omitempty"`
+	// Admin includes all three. On All it includes everything but the calls between nodes.
 	Admin []string `json:"admin,omitempty"`
 	// Monitor allows metrics and the cluster's status, which may name a table or a hot key.
 	Monitor bool `json:"monitor,omitempty"`
+	// Background makes its bearers' reads and writes yield to all others: see package admit.
+	Background bool `json:"background,omitempty"`
 
 	// Unless they are zero, these limit what all its bearers together read and write: see package quota.
 	RowsPerSecond  int64 `json:"rows_per_second,omitempty"`
@@ -71,6 +76,17 @@ func (c Caller) Identity() string {
 	return cmp.Or(string(c.Token.Hash[:min(enough, len(c.Token.Hash))]), c.Token.Name)
 }
 
+// Background reports whether the caller gets only what others leave.
+func (c Caller) Background() bool { return c.Token != nil && c.Token.Background }
+
+// Name is that of the caller's token, for people to read. It is empty for a node.
+func (c Caller) Name() string {
+	if c.Token == nil {
+		return ""
+	}
+	return c.Token.Name
+}
+
 // NewSecret returns what a client presents. The prefix is for scanners of leaks.
 func NewSecret() string { return "tern_" + rand.Text() }
 
@@ -91,6 +107,7 @@ type Right uint8
 const (
 	Node      Right = iota // A node's certificate. No token has this.
 	Admin                  // To change the table's definition or its tablets.
+	Follow                 // To speak for a replica.
 	ReadWrite              // For writes that tell what they found.
 	Read
 	Write
@@ -101,7 +118,7 @@ const (
 
 var rightNames = [...]string{
 	Node: "a node's certificate", Admin: "admin rights", ReadWrite: "rights to read and write", Read: "the right to read",
-	Write: "the right to write", Any: "some right", Monitor: "the right to monitor",
+	Write: "the right to write", Follow: "the right to follow", Any: "some right", Monitor: "the right to monitor",
 }
 
 // Caller is whoever makes a call: the bearer of a token, or else a node. In a
@@ -121,8 +138,12 @@ func (c Caller) May(right Right, table string) bool {
 	if t == nil {
 		return true
 	}
+	if streamed, isHidden := schema.StreamedBy(table); isHidden { // Only nodes change it.
+		return (right == Read || right == Any) && c.May(Read, streamed)
+	}
 	if of, found := CompanionOf(table); found && right >= ReadWrite && right <= Any {
-		if _, nested := CompanionOf(of); !nested && c.May(Write, of) {
+		follows := (right == Read || right == Any) && table == of+OffsetsSuffix && c.May(Read, of) // A follower copies them, and need not write.
+		if _, nested := CompanionOf(of); !nested && (c.May(Write, of) || follows) {
 			return true
 		}
 	}
@@ -130,14 +151,16 @@ func (c Caller) May(right Right, table string) bool {
 	switch right {
 	case Admin:
 		return on(t.Admin)
+	case Follow:
+		return on(t.Admin) || on(t.Follow)
 	case ReadWrite:
-		return on(t.Admin) || on(t.Read) && on(t.Write)
+		return on(t.Admin) || (on(t.Read) || on(t.Follow)) && on(t.Write)
 	case Read:
-		return on(t.Admin) || on(t.Read)
+		return on(t.Admin) || on(t.Read) || on(t.Follow)
 	case Write:
 		return on(t.Admin) || on(t.Write)
 	case Any:
-		return on(t.Admin) || on(t.Read) || on(t.Write)
+		return on(t.Admin) || on(t.Read) || on(t.Write) || on(t.Follow)
 	case Monitor:
 		return t.Monitor || slices.Contains(t.Admin, All)
 	}

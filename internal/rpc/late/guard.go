@@ -59,7 +59,7 @@ func NewGuard(calls *rpc.Server, runs func(ids.Incarnation) bool) *Guard {
 	Cancel.Handle(calls, func(ctx context.Context, t *Validity) (*rpc.None, error) { return nil, g.Cancel(ctx, t.BootID, t.Name) })
 	Renew.Handle(calls, func(_ context.Context, t *Validity) (*rpc.None, error) { return nil, g.Renew(t) })
 	Confirm.Handle(calls, func(_ context.Context, t *Validity) (*ClockSample, error) {
-		g.confirm(t)
+		g.Confirm(t)
 		return new(g.Read()), nil
 	})
 	return g

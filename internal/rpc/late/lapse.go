@@ -97,7 +97,8 @@ func (a *Attempt) giveUp() time.Time {
 	return a.ends
 }
 
-func (g *Guard) confirm(t *Validity) {
+// Confirm answers the call of that name.
+func (g *Guard) Confirm(t *Validity) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if t.BootID != g.bootID {

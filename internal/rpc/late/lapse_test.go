@@ -18,7 +18,7 @@ func longAttempt(t *testing.T, s *Sender, g *Guard, delay func() time.Duration) 
 	testkit.Check(t, err)
 	return a, a.KeepConfirming(t.Context(), func(_ context.Context, validity *Validity) (*ClockSample, error) {
 		time.Sleep(delay())
-		g.confirm(validity)
+		g.Confirm(validity)
 		return new(g.Read()), nil
 	})
 }
@@ -134,7 +134,7 @@ func TestBugARequestThatIsNeverConfirmedHoldsItsRoomForLong(t *testing.T) {
 		g := newGuard()
 		time.Sleep(time.Hour)
 		for i := range uint64(2 * maxEarly) {
-			g.confirm(&Validity{BootID: g.bootID, Name: Name{ID: i}, Lapses: 24 * time.Hour})
+			g.Confirm(&Validity{BootID: g.bootID, Name: Name{ID: i}, Lapses: 24 * time.Hour})
 		}
 		testkit.Equal(t, "confirmations that are kept", len(g.early), maxEarly)
 		began := time.Now()
@@ -143,7 +143,7 @@ func TestBugARequestThatIsNeverConfirmedHoldsItsRoomForLong(t *testing.T) {
 			t.Errorf("after %v it got %v", time.Since(began), err)
 		}
 		time.Sleep(earlyLife)
-		g.confirm(&Validity{BootID: g.bootID})
+		g.Confirm(&Validity{BootID: g.bootID})
 		testkit.Equal(t, "confirmations that are kept later", len(g.early), 1)
 	})
 }

@@ -15,7 +15,7 @@
 //   - Another sender has written one of its rows since its caller was last known to be waiting. That protects the writes
 //     that follow a sender's death. See turn.go.
 //
-// journal/bugs/502-b2-abandoned-writes-landed-late.md has the argument.
+// Package once sees that an attempt is applied at most once. journal/bugs/502-b2-abandoned-writes-landed-late.md has the argument.
 package late
 
 import (

@@ -34,7 +34,7 @@ func (a *Attempt) setStop(c Caller) {
 	if a.Lapses != 0 { // Its receiver waits for a renewal.
 		extra = min(extra, a.lapses.Sub(a.began)-window)
 	}
-	if l := c.Change.Limit; l != nil && a.BootID != 0 {
+	if l := c.Change.Limit; l != nil {
 		a.limit, l.Ends = l, byDeadline(c.Context, a.began.Add(l.Length+extra))
 		a.Stop = max(a.heard.elapsedBy(l.Ends), 1)
 	}
@@ -170,14 +170,14 @@ func Stopped(ctx context.Context) bool {
 }
 
 // PassOn returns terms that run out by the Stop of the work, for the node that ask calls, and renews them until end is called.
-// They are nil if there is no Stop, or that node has no guard. Its errors are ask's.
+// They are nil if there is no Stop. Its errors are ask's.
 func PassOn(ctx context.Context, ask func() (*ClockSample, error), renew Renewer) (_ *Validity, end func(), _ error) {
 	w, found := ctx.Value(workKey{}).(work)
 	if !found {
 		return nil, func() {}, nil
 	}
 	h, err := new(Sender).Read(ask)
-	if err != nil || h.BootID == 0 {
+	if err != nil {
 		return nil, func() {}, err
 	}
 	sent := w.passedOn(h)

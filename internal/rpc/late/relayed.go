@@ -41,6 +41,13 @@ func (h *Heard) By(t time.Time) ClockSample {
 	return ClockSample{BootID: h.BootID, Elapsed: h.elapsedBy(t), AssignmentEpoch: h.AssignmentEpoch}
 }
 
+// WithEpoch returns the clock sample with a later AssignmentEpoch, which the node is known to have reached.
+func (h *Heard) WithEpoch(epoch uint64) *Heard {
+	later := *h
+	later.AssignmentEpoch = epoch
+	return &later
+}
+
 // Settled reports whether the sender has nothing to cancel. Only then may its next attempt be relayed, since that cancels nothing.
 func (s *Sender) Settled() bool {
 	s.mu.Lock()
@@ -90,7 +97,7 @@ func (r *Relaying) ValidityFor(sender uint64, h *Heard) ShareValidity {
 	return ShareValidity{BootID: h.BootID, AssignmentEpoch: h.AssignmentEpoch, Name: name, Gateway: r.gateway, Wanted: h.wantedAt(r.Wanted), Sender: sender}
 }
 
-// Attempt returns one of the attempts, so that it can be abandoned and outlasted.
+// Attempt returns one of the attempts, so that it can be abandoned.
 func (r *Relaying) Attempt(s *Sender, validity *ShareValidity) *Attempt {
 	return &Attempt{Validity: validity.Validity(), sender: s, ends: r.Ends}
 }

@@ -203,9 +203,7 @@ func (a *Attempt) Abandon() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sample = nil // So a node that is silent is sent no more of them, and the next clock sample clears those that have run out.
-	if a.givenUp = true; a.BootID == 0 {
-		return
-	}
+	a.givenUp = true
 	if s.abandoned == nil {
 		s.abandoned = map[Name]uint64{}
 	}
@@ -258,7 +256,7 @@ func (a *Attempt) RanOut() bool { return !time.Now().Before(a.ends) }
 // repeated by another process, which could not cancel the attempt. If ctx ends first, Outlast tries to shorten
 // the wait by making the call Cancel through cancelRequest. Several callers that share the attempt share that call too.
 func (a *Attempt) Outlast(ctx context.Context, err error, cancelRequest func(context.Context, *Validity) error) {
-	if a == nil || a.BootID == 0 || err == nil || errs.KindOf(err).Refused() {
+	if a == nil || err == nil || errs.KindOf(err).Refused() {
 		return
 	}
 	ends := a.giveUp()

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/rpc"
 )
@@ -80,6 +81,7 @@ func (q *Queue) Await(ctx context.Context, g *Guard, validity *Validity, rows []
 	} else if patient && slices.ContainsFunc(ahead, func(p *place) bool { return p.hold > timeout }) {
 		timeout = 0
 	}
+	admit.Of(ctx).Pause()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, p := range ahead {

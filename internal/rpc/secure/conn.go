@@ -28,7 +28,31 @@ func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config
 
 // WriteParts writes a large message in few system calls. Left to itself, TLS makes one
 // for each record, and they cost several times what the encryption does.
-func (c *conn) WriteParts(parts [][]byte) error {
+func (c *conn) WriteParts(parts [][]byte) error { return c.socket.writeThrough(c.Conn, parts...) }
+
+// Gathering is for another package's handshake on a socket. Each Write to the connection that it returns is like WriteParts.
+func Gathering(socket net.Conn, handshake func(net.Conn) (net.Conn, error)) (net.Conn, error) {
+	g := &gatherer{Conn: socket}
+	encrypted, err := handshake(g)
+	if err != nil {
+		return nil, err
+	}
+	return gathered{encrypted, g}, nil
+}
+
+type gathered struct {
+	net.Conn
+	socket *gatherer
+}
+
+func (c gathered) Write(p []byte) (int, error) {
+	if err := c.socket.writeThrough(c.Conn, p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (g *gatherer) writeThrough(encrypted net.Conn, parts ...[]byte) error {
 	left := 0
 	for _, p := range parts {
 		left += len(p)
@@ -37,8 +61,8 @@ func (c *conn) WriteParts(parts [][]byte) error {
 		for len(p) > 0 {
 			n := min(len(p), recordBytes)
 			left -= n
-			c.socket.more.Store(left > 0)
-			if _, err := c.Write(p[:n]); err != nil {
+			g.more.Store(left > 0)
+			if _, err := encrypted.Write(p[:n]); err != nil {
 				return err
 			}
 			p = p[n:]

@@ -19,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/certs"
 )
 
@@ -38,6 +39,8 @@ func newFolder(t testing.TB) *certs.Folder {
 type open struct{}
 
 func (open) OfNode() error { return nil }
+
+func (open) Caller() access.Caller { return access.Caller{} }
 
 func (open) Admitted() bool { return true }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
@@ -22,9 +23,9 @@ const (
 	ListTables  = rpc.Method[rpc.None, []schema.Table]("list-tables")
 	DropTicket  = rpc.Method[TableName, ids.Ticket]("drop-ticket")
 	DropRows    = rpc.Method[DropRowsRequest, DropRowsReply]("drop-rows")
-	CancelDrops = rpc.Method[DropRowsRequest, rpc.None]("call-off-drops") // Those up to Ticket, in Range.
+	CancelDrops = rpc.Method[DropRowsRequest, rpc.None]("call-off-drops") // Those up to Ticket, in Rows.
 	Flush       = rpc.Method[TableName, rpc.None]("flush")
-	Compact     = rpc.Method[TableName, rpc.None]("compact")
+	Compact     = rpc.Method[CompactRequest, rpc.None]("compact")
 	Split       = rpc.Method[TabletRequest, rpc.None]("split")
 	Move        = rpc.Method[TabletRequest, rpc.None]("move")
 	Merge       = rpc.Method[TabletRequest, rpc.None]("merge")
@@ -55,10 +56,13 @@ type CreateTableRequest struct {
 	Cuts      Cuts // In any order.
 	Protected bool
 	Instance  schema.Instance `cbor:",omitempty"` // That it is to belong to.
+	// Origin names the table whose rows it is to be filled with, for the record of drops.
+	Origin string `cbor:",omitempty"`
 
 	NoBloomFilters bool          `cbor:",omitempty"`
 	TierAfter      time.Duration `cbor:",omitempty"`
 	MaxBytes       int64         `cbor:",omitempty"`
+	MaxFuture      time.Duration `cbor:",omitempty"`
 }
 
 // MaxCuts bounds what a request of few bytes can make a master allocate.
@@ -108,23 +112,44 @@ type AlterTableRequest struct {
 	NoBloomFilters *bool          `cbor:",omitempty"` // Likewise.
 	TierAfter      *time.Duration `cbor:",omitempty"` // Likewise.
 	MaxBytes       *int64         `cbor:",omitempty"` // Likewise.
+	MaxFuture      *time.Duration `cbor:",omitempty"` // Likewise.
+	ReadOnly       *bool          `cbor:",omitempty"` // Likewise.
 
 	// Version, unless it is zero, is the one that the table must still have. If it has
 	// another, the answer is errs.Precondition.
 	Version uint64 `cbor:",omitempty"`
 }
 
-// DropRowsRequest deletes every row in a range, atomically within each tablet.
+const (
+	// MaxDropBytes is the most that a client puts into one drop. A tablet that has caught up with its drops has room for that much.
+	MaxDropBytes = 448 << 10
+	// DropRangeBytes is what each range counts for beside its bounds.
+	DropRangeBytes = 16
+)
+
+// CheckBounds refuses a range that is too long to drop: its bounds stay in the catalog. One may be just after the longest key.
+func CheckBounds(r keys.Range) error {
+	if n := max(len(r.Start), len(r.End)); n > cell.MaxRowKeyBytes+1 {
+		return errs.New(errs.Invalid, "a bound of the range has %d bytes: shorten it to %d or fewer", n, cell.MaxRowKeyBytes)
+	}
+	return nil
+}
+
+// DropRowsRequest deletes every row in some ranges, atomically within each tablet.
 type DropRowsRequest struct {
 	late.Carrier
-	Name  string
-	ID    ids.Table `cbor:",omitempty"` // As in TableName.
-	Range keys.Range
+	Name string
+	ID   ids.Table    `cbor:",omitempty"` // As in TableName.
+	Rows []keys.Range // At least one.
 	// Ticket is from DropTicket, and is for one request. A caller may send none, and the
 	// master takes one for them when the request arrives.
 	Ticket ids.Ticket `cbor:",omitempty"`
 	// Version is as in AlterTableRequest. A tablet that gets a later one meanwhile is left, as Overtaken.
 	Version uint64 `cbor:",omitempty"`
+	// Follower is as in a WriteRequest.
+	Follower schema.Follower `cbor:",omitempty"`
+	// Record, unless it is zero, is that of the reply whose Overtaken rows these are.
+	Record ids.Ticket `cbor:",omitempty"`
 }
 
 // DropRowsReply says what is left of a drop.
@@ -135,6 +160,14 @@ type DropRowsReply struct {
 	// Stalled says that the Stop came before any tablet had carried the drop out, and Slow that it cut work short.
 	Stalled bool `cbor:",omitempty"`
 	Slow    bool `cbor:",omitempty"`
+	// Record is the ID of the Drop.
+	Record ids.Ticket `cbor:",omitempty"`
+}
+
+// CompactRequest names a table, and the rows whose files are to be merged. Without any, it is for all.
+type CompactRequest struct {
+	Name string
+	Rows []keys.Range `cbor:",omitempty"`
 }
 
 // TabletRequest names the tablet that holds Key. Split cuts it at Key, Move

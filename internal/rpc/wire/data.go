@@ -7,6 +7,7 @@ import (
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/filter"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
 )
@@ -20,9 +21,31 @@ const (
 	CheckAndMutate = rpc.Method[CheckAndMutateRequest, CheckAndMutateReply]("check-and-mutate")
 	Modify         = rpc.Method[ModifyRequest, ModifyReply]("modify")
 	PutIfAbsent    = rpc.Method[PutIfAbsentRequest, LogMark]("put-if-absent")
+	// Inquire asks what became of an attempt at one of those, or of a relayed share. See once.Memory.Ask.
+	Inquire = rpc.Method[Inquiry, Done]("inquire")
 	// Read answers with a stream of Chunks.
 	Read = rpc.Stream[ReadRequest]("read")
 )
+
+// Remembered reports whether the owner remembers what became of the attempts at a method, so that Inquire can tell.
+func Remembered(method string) bool {
+	return method == string(Write) || method == string(CheckAndMutate) || method == string(Modify) || method == string(PutIfAbsent)
+}
+
+// Inquiry names an attempt. The name is a secret of its sender's, and so its own authority.
+type Inquiry struct {
+	BootID uint64    `cbor:"1,keyasint"`
+	Name   late.Name `cbor:"2,keyasint"`
+	// Void refuses the attempt for good if it has not come, and otherwise waits for its outcome.
+	Void bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Done is the outcome of an attempt that was not refused whole.
+type Done struct {
+	Logged LogMark `cbor:"1,keyasint,omitzero"`
+	// Reply is the encoded reply of its method. It is nil for a write whose entries were all applied.
+	Reply []byte `cbor:"2,keyasint,omitempty"`
+}
 
 // WriteRequest holds entries: each is a list of mutations to one row, applied
 // in order and atomically. They may be for any of the server's tablets. Entries
@@ -35,7 +58,7 @@ type WriteRequest struct {
 	Cells []byte `cbor:"2,keyasint"`
 	// Entries has the number of cells in each entry. Empty means one each.
 	// It is negated for an entry that is to be refused, when the others come again to take their place.
-	Entries []int `cbor:"3,keyasint,omitempty"`
+	Entries Entries `cbor:"3,keyasint,omitzero"`
 
 	// Urgent keeps the write from waiting to share a sync, as a large one otherwise may.
 	Urgent bool `cbor:"5,keyasint,omitempty"`
@@ -44,6 +67,8 @@ type WriteRequest struct {
 	Batch uint64 `cbor:"6,keyasint,omitempty"`
 	// Milliseconds says that the writer has no finer timestamps, so each names the version that lies in its millisecond.
 	Milliseconds bool `cbor:"7,keyasint,omitempty"`
+	// Follower is zero but in the writes of a replica's follower.
+	Follower schema.Follower `cbor:"9,keyasint,omitempty"`
 }
 
 // WriteReply acknowledges every entry that it does not list.
@@ -123,6 +148,27 @@ type ReadRequest struct {
 	Once    bool         `cbor:"6,keyasint,omitempty"` // Add nothing to the server's cache.
 	// Keeps is how many blocks the caller keeps for later parts to name. Zero is one, and no part that runs backwards.
 	Keeps int `cbor:"7,keyasint,omitempty"`
+	// For is the host for which a gateway reads. It is only shown to people.
+	For string `cbor:"20,keyasint,omitempty"`
+
+	// ByKey says that the ranges are up to MaxKeyedRows single rows, in any of the server's tablets. Reverse, Limit and Once then
+	// mean nothing. The last chunk has Rows, and at most one part.
+	ByKey bool `cbor:"21,keyasint,omitempty"`
+	// ForOthers counts the rows of such a read that are for other hosts than For.
+	ForOthers map[string]int `cbor:"22,keyasint,omitempty"`
+}
+
+// MaxKeyedRows take a server about a millisecond.
+const MaxKeyedRows = 128
+
+// KeyedRow is the answer for one key of a read by key.
+type KeyedRow struct {
+	_ struct{} `cbor:",toarray"`
+	// Answered is false for a row that must be read by itself, for whatever reason. The rest is then zero.
+	Answered bool
+	From, To int // Its cells in the chunk's part.
+	// Seen and Files are as in ReadStats.
+	Seen, Files int
 }
 
 // Chunk is a piece of the answer to a ReadRequest. All chunks of one answer come
@@ -140,6 +186,8 @@ type Chunk struct {
 	Stats ReadStats `cbor:"4,keyasint,omitzero"`
 	// Logged is a durable record of the server's log, and the snapshot has no later one.
 	Logged LogMark `cbor:"5,keyasint,omitzero"`
+	// Rows has an element for each range of a read by key.
+	Rows []KeyedRow `cbor:"15,keyasint,omitempty"`
 }
 
 // Pieces returns the encoded chunk in pieces, among which are its blocks, uncopied.
@@ -164,4 +212,9 @@ type ReadStats struct {
 	Files     int      // Sorted files from which blocks were needed.
 	RowsSeen  int64    // Before the filter.
 	CellsSeen int64
+}
+
+// Add adds the work behind another answer.
+func (s *ReadStats) Add(other ReadStats) {
+	s.Files, s.RowsSeen, s.CellsSeen = s.Files+other.Files, s.RowsSeen+other.RowsSeen, s.CellsSeen+other.CellsSeen
 }

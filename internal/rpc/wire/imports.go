@@ -7,13 +7,24 @@ import (
 
 // The calls that an import makes to the server of the catalog's first tablet.
 const (
-	// ClusterTime returns the time by which that server stamps puts, in microseconds.
-	ClusterTime = rpc.Method[rpc.None, int64]("cluster-time")
+	// ClusterTime returns the time by which that server stamps puts.
+	ClusterTime = rpc.Method[TimeRequest, ServerTime]("cluster-time")
 	// LastDrop returns the highest ticket that any of a table's tablets has, plus all their counts of drops.
 	LastDrop = rpc.Method[LastDropRequest, ids.Ticket]("last-drop")
 	// ReserveTimestamps returns where each span starts, once it has been moved past those of other callers and the one before it.
 	ReserveTimestamps = rpc.Method[ReserveTimestampsRequest, []int64]("reserve-timestamps")
 )
+
+// TimeRequest is for the catalog's server, unless it has Other.
+type TimeRequest struct {
+	Other bool `cbor:",omitempty"` // It is for one of ServerTime.Others.
+}
+
+// ServerTime is what one server takes for the cluster's time.
+type ServerTime struct {
+	Micros int64
+	Others []string `cbor:",omitempty"` // The catalog's server gives the addresses of the other servers.
+}
 
 // LastDropRequest names a table.
 type LastDropRequest struct {

@@ -19,6 +19,8 @@ const (
 	GetDirectory = rpc.Method[rpc.None, Directory]("directory")
 	// CheckHistory is answered by every master and server, whatever the caller's timeline.
 	CheckHistory = rpc.Method[HistoryRequest, HistoryReply]("history")
+	// Departed is answered by every master and server, with the addresses of the servers whose tablets are being given to others.
+	Departed = rpc.Method[rpc.None, []string]("departed")
 	// Describe is answered by every master and server, and is never stale unless Lately is set. What it says is
 	// in force on every server, unless Lately or Unfinished is set. Until that is so it fails with errs.Busy.
 	Describe = rpc.Method[TableName, schema.Table]("describe")

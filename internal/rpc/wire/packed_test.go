@@ -18,7 +18,7 @@ type packed interface {
 func FuzzPackedLists(f *testing.F) {
 	lists := []packed{
 		&Shares{{late.ShareValidity{BootID: 1 << 63, AssignmentEpoch: 2, Name: late.Name{ID: 3, Until: -4}, Gateway: 5, Wanted: 6}, 7, true}, {Entries: 1}},
-		&ShareOutcomes{{}, {Refused: true}, {Logged: LogMark{Writer: 1, Position: 300}}},
+		&LogMarks{{}, {Writer: 1, Position: 300}},
 		&Hints{
 			{Range: keys.Range{End: []byte("a")}, Epoch: 1, Owner: Owner{Addr: "s"}},
 			{Range: keys.Range{Start: []byte("a"), End: []byte("b")}},

@@ -39,10 +39,8 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Write, ID: request.(*WriteRequest).Table}
 	case string(PutIfAbsent):
 		return Need{Right: access.Write, ID: request.(*PutIfAbsentRequest).Table}
-	case string(RelayWrite), string(RelayOutcomes):
+	case string(RelayWrite):
 		return Need{Right: access.Write, ID: request.(*SharedWrite).Table}
-	case string(AskOutcome):
-		return Need{Right: access.Write, ID: request.(*OutcomeRequest).Table}
 	case string(RelayGroups), string(RelayReadings), string(ClusterTime):
 		return Need{Right: access.Known, Table: access.All}
 	case string(Read):
@@ -70,12 +68,21 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.Write, Table: request.(*ReserveTimestampsRequest).Name}
 	case string(GetDirectory), string(CheckHistory), string(ListTables): // Their handlers leave out other tables.
 		return Need{Right: access.Known, Table: access.All}
-	case string(rpc.Label), string(rpc.Trace): // A label is a secret, and so its own authority.
+	case string(rpc.Label), string(rpc.Trace), string(Inquire): // A label or a name is a secret, and so its own authority.
 		return Need{Right: access.Known, Table: access.All}
 	case string(rpc.InTimeline), string(late.Ask), string(late.Cancel), string(late.Renew), string(late.Confirm), string(rpc.Tunnel):
 		return Need{Right: access.Known, Table: access.All}
+	case string(Departed):
+		return Need{Right: access.Known, Table: access.All}
 	case string(GetStatus):
 		return Need{Right: access.Monitor, Table: access.All}
+	}
+	return needOfTableCall(method, request)
+}
+
+// needOfTableCall is NeedOf for the calls to the leading master about one table.
+func needOfTableCall(method string, request any) Need {
+	switch method {
 	case string(CreateTable):
 		name := request.(*CreateTableRequest).Name
 		if _, isCompanion := access.CompanionOf(name); isCompanion {
@@ -91,8 +98,28 @@ func NeedOf(method string, request any) Need {
 		return toDropRows(request.(*DropRowsRequest).Name)
 	case string(DropTicket):
 		return toDropRows(request.(*TableName).Name)
-	case string(DropTable), string(Flush), string(Compact):
+	case string(DropTable), string(Flush):
 		return Need{Right: access.Admin, Table: request.(*TableName).Name}
+	case string(Compact):
+		return Need{Right: access.Admin, Table: request.(*CompactRequest).Name}
+	case string(ListDrops):
+		return Need{Right: access.Admin, Table: request.(*ListDropsRequest).Name}
+	case string(EnableStream), string(DisableStream):
+		return Need{Right: access.Admin, Table: request.(*StreamChange).Name}
+	case string(WatchStream):
+		return Need{Right: access.Read, Table: request.(*WatchStreamRequest).Name}
+	case string(ReportReplica):
+		return Need{Right: access.Follow, Table: request.(*ReplicaReport).Name}
+	case string(Consistency):
+		return Need{Right: access.Any, Table: request.(*ConsistencyRequest).Name}
+	case string(GetReplica):
+		return Need{Right: access.Admin, Table: request.(*GetReplicaRequest).Name}
+	case string(ClaimReplica):
+		return Need{Right: access.Admin, Table: request.(*ClaimReplicaRequest).Name}
+	case string(AdvanceReplica):
+		return Need{Right: access.Admin, Table: request.(*AdvanceReplicaRequest).Name}
+	case string(Promote):
+		return Need{Right: access.Admin, Table: request.(*PromoteRequest).Name}
 	case string(Split), string(Move), string(Merge):
 		return Need{Right: access.Admin, Table: request.(*TabletRequest).Name}
 	}

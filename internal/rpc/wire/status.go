@@ -11,6 +11,8 @@ type CheckReply struct {
 	Tablets  int      `json:"tablets"`
 	Files    int      `json:"files"`
 	Problems []string `json:"problems"`
+	// Unreadable counts the files that tables need, and of which every copy is damaged or missing. Only the leader has the number.
+	Unreadable int `json:"-" cbor:"-"`
 }
 
 // Status is the leading master's view of the cluster.
@@ -36,6 +38,11 @@ type Status struct {
 	ExpiryLag time.Duration `json:"expiry_lag_ns"`
 
 	Collection Collection `json:"collection"`
+	// HealingTook is how long this leader's latest round took to compare the copies of all files.
+	HealingTook time.Duration   `json:"healing_took_ns,omitempty"`
+	Streams     []StreamStatus  `cbor:",omitempty" json:"streams,omitempty"`
+	Replicas    []ReplicaStatus `cbor:",omitempty" json:"replicas,omitempty"`
+	HeldBack    []HeldBack      `cbor:",omitempty" json:"held_back,omitempty"`
 	// OutsideEtcd says that the masters embed no etcd, so that any one of them is enough.
 	OutsideEtcd bool `json:"outside_etcd,omitempty"`
 }
@@ -52,12 +59,30 @@ func (s *Status) Need(notes ...string) {
 type Collection struct {
 	Tablets int           `json:"tablets"` // Whose rows it read, the catalog's included.
 	Files   int           `json:"files"`
-	Bytes   int64         `json:"bytes"` // Of one copy of those files, the deleted ones included.
+	Listed  int           `json:"listed"` // Those of the files that it had to look at.
+	Bytes   int64         `json:"bytes"`  // Of one copy of all the files, the deleted ones included.
 	Deleted int           `json:"deleted"`
 	Took    time.Duration `json:"took_ns"`
 	// HeldBytes of garbage stay in the bucket for HeldFor more of running, since every master has rebooted.
 	HeldBytes int64         `json:"held_bytes,omitempty"`
 	HeldFor   time.Duration `json:"held_for_ns,omitempty"`
+}
+
+// HeldBack is what a tiered table keeps on the storage nodes only because some of its times are in the future.
+type HeldBack struct {
+	Table   string       `cbor:",omitempty" json:"table"`
+	Bytes   int64        `json:"bytes"`
+	Tablets int          `json:"tablets"`
+	Worst   []HeldTablet `json:"worst"` // A few of those.
+}
+
+// HeldTablet has its keys as the command line reads them.
+type HeldTablet struct {
+	Bytes int64  `json:"bytes"`
+	Start string `json:"start"`
+	// FirstRow and LastRow have timestamps in the future. They are empty if such rows have been deleted, or only their keys are ahead.
+	FirstRow string `json:"first_row,omitempty"`
+	LastRow  string `json:"last_row,omitempty"`
 }
 
 // MasterStatus describes a master. Only one that is up has an address.

@@ -34,10 +34,16 @@ type File interface {
 	// Sync makes earlier writes durable. After an error they may be lost for
 	// good, even though they can still be read and a later Sync succeeds.
 	Sync() error
-	// WriteBack starts the bytes in [from, to) on their way to the device, and
-	// waits for those before them. It makes nothing durable: it keeps a large
-	// file from piling up in memory, and then in front of other files' syncs.
+	// WriteBack waits until the device has taken the bytes in [from, to). It makes nothing durable: it keeps
+	// a large file from piling up in memory, and then in front of other files' syncs. Sync may not repeat its error.
 	WriteBack(from, to int64) error
+}
+
+// TryRead reports whether it filled p without waiting. If not, the device may have been started on it, so that
+// several reads can be under way before any is waited for.
+func TryRead(f File, p []byte, off int64) bool {
+	cached, ok := f.(interface{ readCached([]byte, int64) bool })
+	return ok && cached.readCached(p, off)
 }
 
 // Entry describes a file.

@@ -9,10 +9,7 @@ import (
 func (f file) Sync() error { return os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.Fd()))) }
 
 func (f file) WriteBack(from, to int64) error {
-	err := unix.SyncFileRange(int(f.Fd()), from, to-from, unix.SYNC_FILE_RANGE_WRITE)
-	if err == nil && from > 0 {
-		err = unix.SyncFileRange(int(f.Fd()), 0, from, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
-	}
+	err := unix.SyncFileRange(int(f.Fd()), from, to-from, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
 	if err == unix.ENOSYS { // As in some sandboxes.
 		return nil
 	}

@@ -317,9 +317,9 @@ func (c *Client) VerifyInBucket(ctx context.Context, f ids.File) error {
 	return err
 }
 
-// List returns the sizes of the files in some volumes. One whose upload is under way,
+// List returns the sizes of the files in some volumes that pass a test. One whose upload is under way,
 // or was given up, has a size of zero. Objects that are no sorted files are left out.
-func (b *Bucket) List(ctx context.Context, first, last ids.Volume) (map[ids.File]int64, error) {
+func (b *Bucket) List(ctx context.Context, first, last ids.Volume, keep func(ids.File, int64) bool) (map[ids.File]int64, error) {
 	unfinished, err := b.objects.Unfinished(ctx)
 	if err != nil {
 		return nil, err
@@ -328,7 +328,7 @@ func (b *Bucket) List(ctx context.Context, first, last ids.Volume) (map[ids.File
 	add := func(object string, bytes int64) (beyond bool) {
 		name, ok := storefmt.ParseName(object)
 		ok = ok && !name.Segment && name.File.Volume.InBucket()
-		if ok && name.File.Volume >= first && name.File.Volume <= last {
+		if ok && name.File.Volume >= first && name.File.Volume <= last && keep(name.File, bytes) {
 			sizes[name.File] = bytes
 		}
 		return ok && name.File.Volume > last

@@ -195,6 +195,93 @@ func TestAStartedReadGoesToAnotherCopy(t *testing.T) {
 	}
 }
 
+func TestReadsShareACallAndOutliveItsNode(t *testing.T) {
+	for fault, inflict := range map[string]func(*storetest.Node){
+		"none":    func(*storetest.Node) {},
+		"frozen":  (*storetest.Node).Freeze,
+		"dead":    (*storetest.Node).Kill,
+		"damaged": func(n *storetest.Node) { damage(n, flip) },
+		"short":   func(n *storetest.Node) { damage(n, func([]byte) []byte { return nil }) },
+	} {
+		for faulty := range 3 {
+			t.Run(fmt.Sprint(fault, faulty), func(t *testing.T) {
+				const reads, abandoned = 5, 2
+				f, data := start(t, 3), contents(50_000)
+				var names []ids.File
+				for i := range reads {
+					names = append(names, f.put(data[i:]))
+					f.awaitHealed(names[i])
+				}
+				pool := rpc.NewPool(rpc.TCP{}) // Nothing else takes its connections, of which it has one to each node.
+				defer pool.Close()
+				client, err := files.NewClient(f.ctx, f.Registry, pool, slog.New(slog.DiscardHandler))
+				f.must(err)
+				for _, n := range client.View().Nodes {
+					f.must(storerpc.Fetch(f.ctx, pool, n.Node, storefmt.Sorted(names[0]), 0, 1, func([]byte) {}))
+				}
+				ctx := files.WithSharedCalls(f.ctx)
+				var started []files.StartedRead
+				for i, name := range names {
+					if started = append(started, client.StartRead(ctx, name, int64(i), 40_000+i)); started[i] == nil {
+						t.Fatalf("read %d was not started", i)
+					}
+				}
+				inflict(f.Nodes[faulty])
+				if fault == "frozen" {
+					defer f.Nodes[faulty].Thaw()
+				}
+				started[abandoned].Abandon()
+				for i, read := range slices.Backward(started) {
+					if i == abandoned {
+						continue
+					}
+					got, want := make([]byte, 40_000+i), data[2*i:][:40_000+i]
+					f.must(read.Finish(got, func(p []byte) error {
+						if !bytes.Equal(p, want) {
+							return errors.New("wrong bytes")
+						}
+						return nil
+					}))
+					if !bytes.Equal(got, want) {
+						t.Errorf("the bytes of read %d are wrong", i)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestANodeAnswersSeveralRangesWholeOrNotAtAll(t *testing.T) {
+	f, data := start(t, 3), contents(1000)
+	name := f.put(data)
+	f.awaitHealed(name)
+	pool, node := rpc.NewPool(rpc.TCP{}), f.client.View().Volumes[0].Nodes[0]
+	defer pool.Close()
+	read := func(more ...storerpc.SortedRange) (got []byte, _ error) {
+		call, err := storerpc.Read.Open(f.ctx, pool, node.Addr, &storerpc.ReadRequest{To: node.To, Name: storefmt.Sorted(name), Offset: 7, Bytes: 3, More: more})
+		f.must(err)
+		err = storerpc.FinishFetch(call, func(p []byte) { got = bytes.Clone(p) })
+		return got, err
+	}
+	if got, err := read(storerpc.SortedRange{File: name, Offset: 500, Bytes: 20}); err != nil || !bytes.Equal(got, slices.Concat(data[7:10], data[500:520])) {
+		t.Errorf("two ranges gave %d bytes, and %v", len(got), err)
+	}
+	for _, c := range []struct {
+		more []storerpc.SortedRange
+		want errs.Kind
+	}{
+		{[]storerpc.SortedRange{{File: name, Offset: 900, Bytes: 5000}}, errs.Corrupt},
+		{[]storerpc.SortedRange{{File: ids.File{Volume: name.Volume}, Bytes: 1}}, errs.NotFound},
+		{[]storerpc.SortedRange{{File: name, Bytes: storerpc.MaxSharedBytes}}, errs.Invalid},
+		{[]storerpc.SortedRange{{File: name, Bytes: -1}}, errs.Invalid},
+		{make([]storerpc.SortedRange, storerpc.MaxSharedReads), errs.Invalid},
+	} {
+		if _, err := read(c.more...); !errs.Is(err, c.want) {
+			t.Errorf("%v gave %v, want %v", c.more, err, c.want)
+		}
+	}
+}
+
 func TestOneCopyIsNotEnough(t *testing.T) {
 	f := start(t, 3)
 	f.put(nil)
@@ -279,7 +366,7 @@ func TestCollection(t *testing.T) {
 	}
 	f.must(backoff.Until(f.ctx, func() error {
 		f.must(f.replicationMgr.Delete(f.ctx, []ids.File{doomed}))
-		listed, _, err := f.replicationMgr.List(f.ctx, replication.Everything())
+		listed, err := f.replicationMgr.List(f.ctx, replication.Everything())
 		copies := 0
 		var status wire.Status
 		f.replicationMgr.Status(f.ctx, &status)
@@ -287,7 +374,7 @@ func TestCollection(t *testing.T) {
 			held, _ := f.replicationMgr.Held(f.ctx, s.Name) // One that does not answer has none.
 			copies += held.Files
 		}
-		if !slices.Equal(listed, []ids.File{kept}) || copies != 3 {
+		if !slices.Equal(listed.Files, []ids.File{kept}) || copies != 3 {
 			return fmt.Errorf("listed %v, in %d copies", listed, copies)
 		}
 		return err

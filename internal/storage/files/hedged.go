@@ -68,19 +68,26 @@ type answer struct {
 
 // startRead never waits. Either Finish or Abandon must be called, once.
 func (c *Client) startRead(ctx context.Context, nodes []*Node, name storefmt.Name, off int64, n int) *hedgedRead {
-	r := &hedgedRead{client: c, ctx: ctx, nodes: nodes, name: name, off: off, bytes: n, kind: errs.Corrupt}
-	r.order = readOrder(nodes, name.File)
-	if ctx.Err() != nil {
-		return r
+	r := c.newRead(ctx, nodes, name, off, n)
+	r.first = r.trySend(r.message(r.order[0]))
+	return r
+}
+
+func (c *Client) newRead(ctx context.Context, nodes []*Node, name storefmt.Name, off int64, n int) *hedgedRead {
+	return &hedgedRead{client: c, ctx: ctx, nodes: nodes, order: readOrder(nodes, name.File), name: name, off: off, bytes: n, kind: errs.Corrupt}
+}
+
+// trySend sends a message to the first copy. It returns nil if it would have to wait.
+func (r *hedgedRead) trySend(message *storerpc.ReadRequest) *request {
+	if r.ctx.Err() != nil {
+		return nil
 	}
 	q := r.newRequest(r.order[0])
-	q.call = storerpc.Read.TryOpen(q.ctx, c.pool, q.node.Addr, r.message(q.node))
-	if q.call == nil {
+	if q.call = storerpc.Read.TryOpen(q.ctx, r.client.pool, q.node.Addr, message); q.call == nil {
 		q.cancel()
-		return r
+		return nil
 	}
-	r.first = q
-	return r
+	return q
 }
 
 func (r *hedgedRead) newRequest(node *Node) *request {
@@ -95,9 +102,13 @@ func (r *hedgedRead) message(node *Node) *storerpc.ReadRequest {
 // Abandon ends a read whose bytes are not wanted.
 func (r *hedgedRead) Abandon() {
 	if r.first != nil {
-		r.first.call.Close()
-		r.first.cancel()
+		r.first.close()
 	}
+}
+
+func (q *request) close() {
+	q.call.Close()
+	q.cancel()
 }
 
 // Finish is the rest of Client.ReadAt. It notices the end of the context only once the first copy is late.
@@ -107,7 +118,7 @@ func (r *hedgedRead) Finish(p []byte, verify func([]byte) error) error {
 	if q == nil {
 		return r.race(nil, timeout, p, verify)
 	}
-	data, late, err := q.call.RecvBy(time.Now().Add(max(timeout-time.Since(q.began), leastWait)))
+	data, late, err := q.await(timeout)
 	if late {
 		q.node.shun()
 		return r.race(q, timeout, p, verify)
@@ -116,12 +127,16 @@ func (r *hedgedRead) Finish(p []byte, verify func([]byte) error) error {
 		err = nil
 	}
 	done := r.take(answer{node: q.node, data: data, took: time.Since(q.began), err: err}, p, verify)
-	q.call.Close()
-	q.cancel()
+	q.close()
 	if done {
 		return nil
 	}
 	return r.race(nil, timeout, p, verify)
+}
+
+// await waits for the answer until so long after the request began.
+func (q *request) await(timeout time.Duration) (data []byte, late bool, err error) {
+	return q.call.RecvBy(time.Now().Add(max(timeout-time.Since(q.began), leastWait)))
 }
 
 // race asks one more copy now, and another whenever one fails or is late. If

@@ -46,8 +46,11 @@ func (c *Client) StartRead(ctx context.Context, f ids.File, off int64, n int) St
 	if f.Volume.InBucket() || !known {
 		return nil
 	}
-	r := c.startRead(ctx, volume.Keepers(), storefmt.Sorted(f), off, n)
-	if r.first == nil {
+	r := c.newRead(ctx, volume.Keepers(), storefmt.Sorted(f), off, n)
+	if calls, ok := ctx.Value(sharedCallsKey{}).(*sharedCalls); ok {
+		return calls.add(r)
+	}
+	if r.first = r.trySend(r.message(r.order[0])); r.first == nil {
 		return nil
 	}
 	return r

@@ -72,12 +72,12 @@ func listsAVolumeOf(t *testing.T, count int) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	for {
-		listed, _, err := f.replicationMgr.List(ctx, replication.Everything())
-		if len(listed) == count {
+		listed, err := f.replicationMgr.List(ctx, replication.Everything())
+		if len(listed.Files) == count {
 			return
 		}
 		if err != nil {
-			t.Fatalf("%d of %d files are listed: %v", len(listed), count, err)
+			t.Fatalf("%d of %d files are listed: %v", len(listed.Files), count, err)
 		}
 		time.Sleep(time.Second)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/storefmt"
@@ -31,6 +32,9 @@ func (id ID) markName() string { return fmt.Sprintf(markName, uint64(id)) }
 // Find returns the journals of which a folder has either file.
 func Find(entries []disk.Entry) (found []ID) {
 	for _, e := range entries {
+		if !strings.HasPrefix(e.Name, "journal-") { // A folder may have a million others.
+			continue
+		}
 		var id ID
 		_, _ = fmt.Sscanf(e.Name, "journal-%x", (*uint64)(&id))
 		if (e.Name == id.String() || e.Name == id.markName()) && !slices.Contains(found, id) {

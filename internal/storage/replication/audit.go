@@ -57,7 +57,7 @@ func (rm *Manager) Audit(ctx context.Context, span Span, needed []ids.File) (pro
 	var mu sync.Mutex
 	parallel.Each(maxCalls, span.of(s.view), func(_ int, v files.Volume) {
 		var found []Problem
-		for _, subject := range rm.awaitWriters(ctx, s, v, rm.compile(ctx, s, v).subjects(sorted[v.ID], segments[v.ID])) {
+		for _, subject := range rm.awaitWriters(ctx, s, v, rm.compileAll(ctx, s, v).subjects(sorted[v.ID], segments[v.ID])) {
 			rm.verify(ctx, subject)
 			rm.mendOpen(ctx, subject)
 			found = append(found, subject.problems()...)

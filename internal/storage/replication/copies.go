@@ -43,6 +43,7 @@ type subject struct {
 	// uneven says that a sorted file's copies differ in length. Nothing central knows
 	// which is right.
 	uneven  bool
+	others  int   // How many more files it stands for: see volumeListing.representative.
 	refusal error // Why a member has put off its repair.
 }
 
@@ -171,7 +172,13 @@ func (rm *Manager) lookAgain(ctx context.Context, usage *usageReport, v files.Vo
 	if len(subjects) == 0 {
 		return
 	}
-	vl := rm.compile(ctx, usage, v)
+	var pages []uint8
+	for _, s := range subjects {
+		if page := storerpc.PageOf(s.name.File); !s.name.Segment && !slices.Contains(pages, page) {
+			pages = append(pages, page)
+		}
+	}
+	vl := rm.compile(ctx, usage, v, storerpc.ListRequest{Pages: pages})
 	for _, s := range subjects {
 		s.read(vl)
 	}

@@ -22,25 +22,88 @@ const deleteBatch = 16
 // ErrLeftOver says that some nodes have failed to delete their copies. The others have deleted theirs.
 var ErrLeftOver = errors.New("some copies are left over")
 
-// List returns, in order, the sorted files in a span of which a node within reach
-// has a copy, and their sizes. Those in the bucket come in any order.
-func (rm *Manager) List(ctx context.Context, span Span) (listed []ids.File, sizes map[ids.File]int64, _ error) {
+// Listing is the sorted files in a span that pass its sieve, and of which a node within reach has a copy.
+type Listing struct {
+	Files []ids.File // In order, unless they are in the bucket.
+	Sizes map[ids.File]int64
+
+	// These count one copy of each file, whether it has passed or not.
+	Count int
+	Bytes int64
+
+	// Partial, unless it is nil, says which node may have more.
+	Partial error
+}
+
+// List asks the nodes, or the bucket.
+func (rm *Manager) List(ctx context.Context, span Span) (l Listing, err error) {
 	if bucket, _ := rm.files.Bucket(); span.InBucket() {
-		sizes, err := bucket.List(ctx, span.First, span.Last)
-		return slices.Collect(maps.Keys(sizes)), sizes, err
+		rm.mu.Lock()
+		damaged := maps.Clone(rm.damagedInBucket)
+		rm.mu.Unlock()
+		l.Sizes, err = bucket.List(ctx, span.First, span.Last, func(f ids.File, bytes int64) bool {
+			l.Count, l.Bytes = l.Count+1, l.Bytes+bytes
+			return damaged[f] || !span.Sieve.of(f.Volume).filter.Has(storerpc.Hash(f, bytes))
+		})
+		l.Files = slices.Collect(maps.Keys(l.Sizes))
+		return l, err
 	}
 	s := rm.collectUsage(ctx)
 	volumes := span.of(s.view)
 	found := make([]map[ids.File]int64, len(volumes))
-	parallel.Each(maxCalls, volumes, func(i int, v files.Volume) { found[i] = rm.compile(ctx, s, v).sorted() })
-	sizes = map[ids.File]int64{}
-	for _, inVolume := range found {
-		maps.Copy(sizes, inVolume)
-		listed = append(listed, slices.SortedFunc(maps.Keys(inVolume), func(a, b ids.File) int {
+	failures := make([]error, len(volumes))
+	parallel.Each(maxCalls, volumes, func(i int, v files.Volume) {
+		all := rm.compile(ctx, s, v, storerpc.ListRequest{Pages: storerpc.AllPages(), Except: span.Sieve.of(v.ID).filter})
+		found[i], failures[i] = all.sorted(), firstSilent(all.nodes, func(n int) error { return all.listings[n].err })
+	})
+	l.Sizes, l.Partial = map[ids.File]int64{}, cmp.Or(s.silent(), cmp.Or(failures...))
+	for i, inVolume := range found {
+		maps.Copy(l.Sizes, inVolume)
+		l.Files = append(l.Files, slices.SortedFunc(maps.Keys(inVolume), func(a, b ids.File) int {
 			return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.Seq, b.Seq))
 		})...)
+		if id := volumes[i].ID; !span.ListsAll(id) {
+			l.Count, l.Bytes = l.Count+s.volumes[id].files, l.Bytes+s.volumes[id].bytes
+			continue
+		}
+		for _, size := range inVolume {
+			l.Count, l.Bytes = l.Count+1, l.Bytes+size
+		}
 	}
-	return listed, sizes, ctx.Err()
+	return l, ctx.Err()
+}
+
+// firstSilent names a node that has not listed its files. Only a person can say that it has none which matter.
+func firstSilent(nodes []*files.Node, failure func(i int) error) error {
+	for i, n := range nodes {
+		if err := failure(i); err != nil && !n.Forgotten() {
+			return errs.New(errs.Unreachable, "the storage node %s has not listed its files (%w): start it, or destroy its disk and run tern forget-store", n.Name, err)
+		}
+	}
+	return nil
+}
+
+func (s *usageReport) silent() error {
+	return firstSilent(s.view.Nodes, func(i int) error {
+		if s.usage[s.view.Nodes[i].Name] == nil {
+			return errDown
+		}
+		return nil
+	})
+}
+
+// LacksSegments succeeds if no storage node has a segment that passes a test.
+func (rm *Manager) LacksSegments(ctx context.Context, unwanted func(storefmt.Name) bool) error {
+	nodes := rm.files.View().Nodes
+	listings := parallel.Map(maxCalls, nodes, func(n *files.Node) listing { return rm.list(ctx, n, storerpc.ListRequest{}) })
+	for _, l := range listings {
+		for name := range l.entries {
+			if name.Segment && unwanted(name) {
+				return errs.New(errs.Busy, "the log of incarnation %d still has records from before it", name.File.Writer)
+			}
+		}
+	}
+	return firstSilent(nodes, func(i int) error { return listings[i].err })
 }
 
 // Delete removes sorted files from the nodes that answer. A copy that it misses turns
@@ -110,7 +173,7 @@ func (rm *Manager) SweepSegments(ctx context.Context) error {
 	listings := make([]listing, len(s.view.Nodes))
 	parallel.Each(maxCalls, s.view.Nodes, func(i int, n *files.Node) {
 		if s.usage[n.Name] != nil {
-			listings[i] = rm.list(ctx, n, 0)
+			listings[i] = rm.list(ctx, n, storerpc.ListRequest{})
 		}
 	})
 	incarnations, err := rm.term.Incarnations(ctx)

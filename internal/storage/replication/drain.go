@@ -50,7 +50,7 @@ func (rm *Manager) Held(ctx context.Context, name string) (held wire.Drainage, _
 		return held, err
 	}
 	usage, err := rm.usage(ctx, n)
-	logs := rm.list(ctx, n, 0)
+	logs := rm.list(ctx, n, storerpc.ListRequest{})
 	if err != nil || logs.err != nil {
 		return held, silentWhileDrained(n)
 	}
@@ -120,7 +120,10 @@ func (rm *Manager) ReliantOn(ctx context.Context, name string) (int, error) {
 		if !slices.Contains(usage.nodesOf(v), n) {
 			return nil
 		}
-		vl := rm.compile(ctx, usage, v)
+		vl := rm.compare(ctx, usage, v, false)
+		if vl.alike > 0 && !vl.allMembersAnswered() {
+			vl = rm.compileAll(ctx, usage, v)
+		}
 		if i := slices.Index(vl.nodes, n); vl.listings[i].err != nil && usage.usage[name] != nil {
 			return errs.New(errs.Busy, "storage node %s has not listed its files: %w", name, vl.listings[i].err)
 		}

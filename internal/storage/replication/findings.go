@@ -24,7 +24,7 @@ const (
 
 var errNoCopy = errors.New("no node has a sound copy")
 
-// finding is what the latest round learned of a volume. Only its failures change, under Manager.mu.
+// finding is what the latest round learned of a volume. Only failures and catchingUp change, under Manager.mu.
 type finding struct {
 	members  [registry.Copies]*files.Node // The runs that it is true of.
 	former   []*files.Node                // The same.
@@ -37,6 +37,8 @@ type finding struct {
 	awaiting map[storefmt.Name]bool
 	overdue  int
 	failures map[storefmt.Name]failure
+	// catchingUp says that the round's job made over half as many copies as one can.
+	catchingUp bool
 }
 
 // findingOf returns nil unless a round has listed the volume with the keepers that it has now, in their present runs.
@@ -96,7 +98,7 @@ func (rm *Manager) noteFindings(v files.Volume, vl *volumeListing, subjects, rep
 			lostSegments = append(lostSegments, s.name)
 		}
 		if slices.ContainsFunc(vl.nodes[:registry.Copies], s.homelessOn) {
-			next.homeless++
+			next.homeless += 1 + s.others
 		}
 	}
 	rm.mu.Lock()
@@ -130,6 +132,19 @@ func (rm *Manager) noteRepair(s *subject, began time.Time, err error) {
 		f.retry = f.last.Add(max(hopelessRest, restPerWork*time.Since(began)))
 	}
 	failures[s.name] = f
+}
+
+func (rm *Manager) noteCatchingUp(volume ids.Volume) {
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	rm.findings[volume].catchingUp = true
+}
+
+func (rm *Manager) catchingUp(v files.Volume) bool {
+	found := rm.findingOf(v)
+	rm.mu.Lock()
+	defer rm.mu.Unlock()
+	return found != nil && found.catchingUp
 }
 
 func (rm *Manager) resting(s *subject) bool {

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// pageFiles is about how many files a node lists in one call, which is 2 MB.
-	pageFiles = 1 << 16
+	// callFiles is about how many files a node lists in one call, which is 2 MB.
+	callFiles = 1 << 16
 	// callTimeout lets a node list those, or delete deleteBatch files.
 	callTimeout = 10 * time.Second
 	// copyTimeout lets a slow node wait its turn and then read the largest file.
@@ -29,45 +29,70 @@ type volumeListing struct {
 	listings []listing     // One for each node.
 	// lacksOpen says of each member whether refillOpenSegments has failed for it.
 	lacksOpen [registry.Copies]bool
+	// alike counts the sorted files that were left out since all members that answered have them, sound, and no other node.
+	alike int
+	// deferred counts copies that members lack on pages that were left for a later round. Unless it is zero, no file is known to be whole.
+	deferred int
 }
 
 // listing is what one node holds, unless err is set.
 type listing struct {
 	entries map[storefmt.Name]storerpc.Entry
+	sums    []storerpc.PageSum
 	err     error
 }
 
-func (rm *Manager) list(ctx context.Context, n *files.Node, volume ids.Volume) listing {
+// list fills in the request's addressee. It makes several calls if the answer may be long.
+func (rm *Manager) list(ctx context.Context, n *files.Node, r storerpc.ListRequest) listing {
 	if !n.Running() {
 		return listing{err: errDown}
 	}
-	count := rm.latest.Load().volumes[volume].files
-	entries, pages := make(map[storefmt.Name]storerpc.Entry, count), uint64(count/pageFiles+1)
-	for page := range pages {
+	l := listing{entries: map[storefmt.Name]storerpc.Entry{}}
+	perCall := max(storerpc.Pages*callFiles/(rm.latest.Load().volumes[r.Volume].files+1), 1)
+	r.To, r.InParts = n.To, true
+	for rest := r.Pages; ; {
+		r.Pages, rest = rest[:min(perCall, len(rest))], rest[min(perCall, len(rest)):]
 		ctx, cancel := rm.whileRunning(ctx, n, callTimeout)
-		reply, err := storerpc.List.Call(ctx, rm.files.Pool(), n.Addr, &storerpc.ListRequest{To: n.To, Volume: volume, InParts: true, Page: page, Pages: pages})
+		reply, err := storerpc.List.Call(ctx, rm.files.Pool(), n.Addr, &r)
 		if cancel(); err != nil {
 			return listing{err: err}
 		}
 		for _, part := range append(reply.More, reply.Entries) {
 			for _, e := range part {
-				entries[e.Name] = e
+				l.entries[e.Name] = e
 			}
 		}
+		if l.sums = reply.Sums; len(rest) == 0 {
+			return l
+		}
 	}
-	return listing{entries: entries}
 }
 
-// compile does not wait again for a node that was silent when usage was collected.
-func (rm *Manager) compile(ctx context.Context, s *usageReport, v files.Volume) *volumeListing {
+// compile asks all nodes that may have a volume's files. It does not wait again for one that was silent when usage was collected.
+func (rm *Manager) compile(ctx context.Context, s *usageReport, v files.Volume, r storerpc.ListRequest) *volumeListing {
 	vl := &volumeListing{nodes: s.nodesOf(v)}
 	vl.listings = make([]listing, len(vl.nodes))
+	for i, n := range vl.nodes {
+		if s.usage[n.Name] == nil {
+			vl.listings[i].err = errDown
+		}
+	}
+	r.Volume = v.ID
+	rm.relist(ctx, vl, r)
+	return vl
+}
+
+// relist replaces the listings that have not failed.
+func (rm *Manager) relist(ctx context.Context, vl *volumeListing, r storerpc.ListRequest) {
 	parallel.Each(maxCalls, vl.nodes, func(i int, n *files.Node) {
-		if vl.listings[i].err = errDown; s.usage[n.Name] != nil {
-			vl.listings[i] = rm.list(ctx, n, v.ID)
+		if vl.listings[i].err == nil {
+			vl.listings[i] = rm.list(ctx, n, r)
 		}
 	})
-	return vl
+}
+
+func (rm *Manager) compileAll(ctx context.Context, s *usageReport, v files.Volume) *volumeListing {
+	return rm.compile(ctx, s, v, storerpc.ListRequest{Pages: storerpc.AllPages()})
 }
 
 // sorted returns the sorted files of which some node has a finished copy, and their sizes.

@@ -50,9 +50,12 @@ type Manager struct {
 	unvouched    atomic.Pointer[time.Time] // Nil, or when mayChangeMembers was last called, and failed.
 
 	roundDue notify.Signal
+	took     atomic.Int64 // The time in which the latest round found what to do.
 	latest   atomic.Pointer[usageReport]
 	doomed   atomic.Pointer[map[ids.File]bool] // By the latest Delete, and so not worth repairing.
 	tails    atomic.Pointer[[]registry.Tail]   // As of the latest round or sweep.
+
+	bucketSample atomic.Pointer[int] // Nil, or the last result of sampleBucket.
 
 	mu   sync.Mutex         // Guards the fields below.
 	owed map[ids.Volume]int // Repairs still to do, for each volume that is being worked on.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"iter"
 	"maps"
 	"slices"
@@ -14,7 +15,7 @@ import (
 
 // awaitedFormer returns the former members whose confirmed folders could not be listed, unless a person has given them up,
 // or the members have a sound copy of every segment and of every file that the collector has found to be needed.
-func (rm *Manager) awaitedFormer(vl *volumeListing, v files.Volume, subjects []*subject) []*files.Node {
+func (rm *Manager) awaitedFormer(ctx context.Context, usage *usageReport, vl *volumeListing, v files.Volume, segments []registry.Segment) []*files.Node {
 	unlisted := slices.DeleteFunc(slices.Clone(v.Former), func(n *files.Node) bool {
 		return vl.listings[slices.Index(vl.nodes, n)].err == nil && !n.Unconfirmed() || n.Forgotten()
 	})
@@ -24,8 +25,11 @@ func (rm *Manager) awaitedFormer(vl *volumeListing, v files.Volume, subjects []*
 	if len(unlisted) == 0 || needs == nil || needs.members != v.Record().Stores {
 		return unlisted
 	}
+	if vl.alike > 0 { // That members agree does not show what they have.
+		vl = rm.compileAll(ctx, usage, v)
+	}
 	lacked := maps.Clone(needs.files)
-	for _, s := range subjects {
+	for _, s := range vl.subjects(vl.present(), segments) {
 		if s.soundOn(v.Nodes[:]) > 0 {
 			delete(lacked, s.name.File)
 		} else if s.name.Segment {
@@ -44,12 +48,12 @@ type volumeNeeds struct {
 	files   map[ids.File]bool
 }
 
-// NoteNeeded is given all files in a span that a survey of the catalog has found to be needed, and a view from before the survey.
+// NoteNeeded is given all files in the unsifted volumes of a span that a survey of the catalog has found to be needed, and a view from before the survey.
 // It remembers those of the volumes that have former members.
 func (rm *Manager) NoteNeeded(before *files.View, span Span, needed iter.Seq[ids.File]) {
 	found := map[ids.Volume]*volumeNeeds{}
 	for _, v := range span.of(before) {
-		if len(v.Former) > 0 {
+		if len(v.Former) > 0 && span.ListsAll(v.ID) {
 			found[v.ID] = &volumeNeeds{members: v.Record().Stores, files: map[ids.File]bool{}}
 		}
 	}

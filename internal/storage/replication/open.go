@@ -8,6 +8,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/storage/storerpc"
 )
 
 // An open segment has no recorded end, and stays on the nodes that it began on. Each
@@ -31,7 +32,7 @@ func (rm *Manager) scrubOpen(ctx context.Context) {
 			if len(idle) == 0 {
 				continue
 			}
-			for _, s := range rm.compile(ctx, usage, v).subjects(nil, idle) {
+			for _, s := range rm.compile(ctx, usage, v, storerpc.ListRequest{}).subjects(nil, idle) {
 				rm.verify(ctx, s)
 				rm.mendOpen(ctx, s)
 			}

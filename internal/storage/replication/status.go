@@ -81,6 +81,7 @@ func (rm *Manager) report(to *wire.Status, view *files.View, sizes *usageReport,
 		to.Need(fmt.Sprintf("no storage node takes another's place while most failure domains are away: start %.200s, "+
 			"or run tern forget-store on those that are gone for good", strings.Join(away, ", ")))
 	}
+	to.HealingTook = time.Duration(rm.took.Load())
 	rm.reportTails(to)
 	if view.Full {
 		to.Need("the cluster is full, and refuses writes: drop tables or rows, or add storage nodes")

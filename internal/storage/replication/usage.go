@@ -103,16 +103,24 @@ func (rm *Manager) WorkingRoom() (bytes int64) {
 }
 
 // Span is the volumes with IDs from First to Last.
-type Span struct{ First, Last ids.Volume }
+type Span struct {
+	First, Last ids.Volume
+	Sieve       Sieve // What List leaves out. It may be nil.
+}
 
 // Everything returns the span of all the cluster's own volumes.
-func Everything() Span { return Span{0, ids.FirstOffsite - 1} }
+func Everything() Span { return Span{Last: ids.FirstOffsite - 1} }
 
 // Offsite returns the span of the others, which are in off-site copies.
-func Offsite() Span { return Span{ids.FirstOffsite, math.MaxUint32} }
+func Offsite() Span { return Span{First: ids.FirstOffsite, Last: math.MaxUint32} }
 
 // Contains reports whether a file is in one of the volumes.
 func (s Span) Contains(f ids.File) bool { return f.Volume >= s.First && f.Volume <= s.Last }
+
+// ListsAll reports whether the span has a volume, and does not sift it.
+func (s Span) ListsAll(id ids.Volume) bool {
+	return s.Contains(ids.File{Volume: id}) && s.Sieve[id] == nil
+}
 
 func (s Span) of(view *files.View) []files.Volume {
 	return slices.DeleteFunc(slices.Clone(view.Volumes), func(v files.Volume) bool { return !s.Contains(ids.File{Volume: v.ID}) })
@@ -121,30 +129,38 @@ func (s Span) of(view *files.View) []files.Volume {
 // InBucket reports whether the span's files are in the bucket. If not, none is.
 func (s Span) InBucket() bool { return s.First.InBucket() }
 
-// Spans cuts Everything into parts whose files can be listed in memory. Those in the
+// Spans cuts Everything into parts whose files can be listed in memory, through a sieve that may be nil. Those in the
 // bucket come last.
-func (rm *Manager) Spans(ctx context.Context) []Span {
+func (rm *Manager) Spans(ctx context.Context, sieve Sieve) []Span {
 	s, spans, count := rm.latest.Load(), []Span{Everything()}, 0
-	for _, v := range rm.files.View().Volumes {
-		if count >= spanFiles {
-			last := &spans[len(spans)-1]
-			next := Span{v.ID, last.Last}
-			last.Last = v.ID - 1
+	spans[0].Sieve = sieve
+	add := func(id ids.Volume, files int) {
+		if last := &spans[len(spans)-1]; count >= spanFiles || id == ids.FirstInBucket {
+			next := Span{id, last.Last, sieve}
+			last.Last = id - 1
 			spans, count = append(spans, next), 0
 		}
-		count += s.volumes[v.ID].files
+		count += max(files-sieve.of(id).files, 0)
 	}
-	bucket, _ := rm.files.Bucket() // Failing that, no file in it is collected, or passes a check.
-	if bucket == nil {
-		return spans
+	for _, v := range rm.files.View().Volumes {
+		add(v.ID, s.volumes[v.ID].files)
 	}
-	spans[len(spans)-1].Last = ids.FirstInBucket - 1
-	// Files go to the bucket's volumes at random, so one is like another. Had this
-	// failed, a span would be too large only if the bucket came back in the next instant.
-	sample, _ := bucket.List(ctx, ids.FirstInBucket, ids.FirstInBucket)
-	step := ids.Volume(max(spanFiles/(len(sample)+1), 1))
-	for first := ids.FirstInBucket; first < ids.FirstInBucket+ids.VolumesInBucket; first += step {
-		spans = append(spans, Span{first, first + step - 1})
+	if each, found := rm.sampleBucket(ctx); found {
+		for id := range ids.Volume(ids.VolumesInBucket) {
+			add(ids.FirstInBucket+id, each)
+		}
+		spans[len(spans)-1].Last = ids.FirstInBucket + ids.VolumesInBucket - 1
 	}
 	return spans
+}
+
+// sampleBucket counts the files in one of the bucket's volumes, if there is a bucket. Files go to them at random, so one is like
+// another. If that fails, a span is too large only if the bucket comes back in the next instant.
+func (rm *Manager) sampleBucket(ctx context.Context) (count int, found bool) {
+	bucket, _ := rm.files.Bucket() // Failing that, no file in it is collected, or passes a check.
+	if bucket != nil {
+		_, _ = bucket.List(ctx, ids.FirstInBucket, ids.FirstInBucket, func(ids.File, int64) bool { count++; return false })
+	}
+	rm.bucketSample.Store(&count)
+	return count, bucket != nil
 }

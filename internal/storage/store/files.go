@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -34,6 +35,9 @@ func (s *store) read(_ context.Context, r *storerpc.ReadRequest, peer *rpc.Peer)
 		return err
 	}
 	s.Working()
+	if len(r.More) > 0 {
+		return s.readSeveral(r, peer)
+	}
 	done := s.watchRead(r.Name)
 	data, err := s.readRange(r, peer)
 	done(err)
@@ -68,11 +72,63 @@ func (s *store) readRange(r *storerpc.ReadRequest, peer *rpc.Peer) ([]byte, erro
 	return data[:n], nil
 }
 
+// readSeveral has the device work on all the ranges at once.
+func (s *store) readSeveral(r *storerpc.ReadRequest, peer *rpc.Peer) error {
+	extents, total := append([]storerpc.SortedRange{{File: r.Name.File, Offset: r.Offset, Bytes: r.Bytes}}, r.More...), 0
+	for _, e := range extents {
+		if r.Name.Segment || len(extents) > storerpc.MaxSharedReads || e.Offset < 0 || e.Bytes < 0 || e.Bytes > storerpc.MaxSharedBytes-total {
+			return errs.New(errs.Invalid, "one call reads at most %d ranges of sorted files, and %d bytes", storerpc.MaxSharedReads, storerpc.MaxSharedBytes)
+		}
+		total += e.Bytes
+	}
+	data := peer.Buffer(total)
+	var filled [storerpc.MaxSharedReads]bool
+	for _, wait := range [...]bool{false, true} {
+		rest := data
+		for i, e := range extents {
+			if !filled[i] {
+				var err error
+				if filled[i], err = s.readExtent(e, rest[:e.Bytes], wait); err != nil {
+					s.readFailed(err)
+					s.openFiles.drop(storefmt.Sorted(e.File))
+					return err
+				}
+			}
+			rest = rest[e.Bytes:]
+		}
+	}
+	peer.SendLast(data)
+	return nil
+}
+
+func (s *store) readExtent(e storerpc.SortedRange, p []byte, wait bool) (filled bool, _ error) {
+	f, err := s.openFiles.get(storefmt.Sorted(e.File), s.open)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = f.Close() }()
+	if !wait {
+		return disk.TryRead(f.File, p, e.Offset), nil
+	}
+	if n, err := f.ReadAt(p, e.Offset); errors.Is(err, io.EOF) && n < len(p) {
+		return false, errs.New(errs.Corrupt, "the copy of %v on storage node %q ends before byte %d", e.File, s.Name, e.Offset+int64(e.Bytes))
+	} else if n < len(p) {
+		return false, err
+	}
+	return true, nil
+}
+
 func (s *store) list(_ context.Context, r *storerpc.ListRequest) (*storerpc.ListReply, error) {
 	// What is being written is noted first, so that a file that is finished
 	// meanwhile shows up one way or the other.
 	writing, synced := s.inProgress(r)
 	reply := new(storerpc.ListReply)
+	if r.Sums {
+		reply.Sums = s.inventory.sums(r.Volume, writing)
+	}
+	maps.DeleteFunc(writing, func(name storefmt.Name, _ bool) bool {
+		return !name.Segment && !slices.Contains(r.Pages, storerpc.PageOf(name.File))
+	})
 	for _, e := range s.inventory.list(r) {
 		if bytes, known := synced[e.Name]; known {
 			e.Bytes = min(e.Bytes, bytes)

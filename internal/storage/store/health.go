@@ -130,16 +130,20 @@ func (s *store) watchDisk(ctx context.Context) {
 	for counted := time.Now(); backoff.Sleep(ctx, lookEvery) == nil; s.changed.Raise() {
 		watchdog := time.AfterFunc(hungAfter, func() { s.hung.Store(true); s.changed.Raise() })
 		_ = s.diskFailed("its folder", s.measure())
+		prompt := false // A failure ends only with a sync that a server would wait for.
 		if s.doubted.Swap(false) || s.awaited.Load() > 0 || s.failing() != nil {
+			began := time.Now()
 			_ = s.tryDisk()
+			prompt = time.Since(began) < lookEvery
 		}
 		due := time.Since(counted) >= s.countEvery() && s.appended.Swap(false)
 		if due {
 			due = s.diskFailed("its count", s.count.raise(s.FS)) == nil
 		}
-		watchdog.Stop()
-		s.hung.Store(false)
-		s.endProbation()
+		if watchdog.Stop() && prompt {
+			s.hung.Store(false)
+			s.endProbation()
+		}
 		if due {
 			counted = time.Now()
 			if s.Registry.PutCount(ctx, s.Name, uint64(s.count)) != nil {

@@ -13,11 +13,11 @@ import (
 
 // inventory is what the folder holds, by volume. It is read from the disk once, so
 // that listing costs no I/O, and works on a disk that hangs. It is safe for
-// concurrent use.
+// concurrent use. Every append takes its lock, which is therefore never held for more than a page of sorted files.
 type inventory struct {
-	mu       sync.Mutex // Guards the fields below, and the items.
-	sorted   map[ids.Volume]shelf
-	segments shelf
+	mu       sync.Mutex            // Guards the fields below, and the items.
+	sorted   map[ids.Volume]*shelf // None is empty.
+	segments map[storefmt.Name]*item
 	used     int64 // The bytes of all items, and of the files that are arriving.
 	log      int64 // Those of them that are in segments.
 	// flushed estimates how much of log needs no more room to be flushed. It rises with the
@@ -26,8 +26,6 @@ type inventory struct {
 	largest int64 // Of the sorted files. It is -1 if it has to be looked for.
 }
 
-type shelf map[storefmt.Name]*item
-
 // item is one copy. A copy that replaces it is another item.
 type item struct {
 	bytes   int64
@@ -35,7 +33,7 @@ type item struct {
 }
 
 func takeInventory(entries []disk.Entry) *inventory {
-	v := &inventory{sorted: map[ids.Volume]shelf{}, segments: shelf{}}
+	v := &inventory{sorted: map[ids.Volume]*shelf{}, segments: map[storefmt.Name]*item{}}
 	for _, e := range entries {
 		if name, ok := storefmt.ParseName(e.Name); ok {
 			v.put(name, e.Bytes)
@@ -44,12 +42,27 @@ func takeInventory(entries []disk.Entry) *inventory {
 	return v
 }
 
-// shelfOf needs v.mu. The shelf is nil if the volume has no sorted files.
-func (v *inventory) shelfOf(name storefmt.Name) shelf {
+// get needs v.mu. It returns nil for a copy that is missing.
+func (v *inventory) get(name storefmt.Name) *item {
 	if name.Segment {
-		return v.segments
+		return v.segments[name]
 	}
-	return v.sorted[name.File.Volume]
+	return v.sorted[name.File.Volume].get(name.File)
+}
+
+// drop needs v.mu. It returns the bytes that the copy had, if there was one.
+func (v *inventory) drop(name storefmt.Name) (bytes int64) {
+	old := v.get(name)
+	if old == nil {
+		return 0
+	}
+	v.count(name, -old.bytes)
+	if volume := name.File.Volume; name.Segment {
+		delete(v.segments, name)
+	} else if v.sorted[volume].remove(name.File); v.sorted[volume].files == 0 {
+		delete(v.sorted, volume)
+	}
+	return old.bytes
 }
 
 // count needs v.mu.
@@ -70,9 +83,7 @@ func (v *inventory) largestSorted() int64 {
 	if v.largest < 0 {
 		v.largest = 0
 		for _, shelf := range v.sorted {
-			for _, it := range shelf {
-				v.largest = max(v.largest, it.bytes)
-			}
+			v.largest = max(v.largest, shelf.largest())
 		}
 	}
 	return v.largest
@@ -82,27 +93,29 @@ func (v *inventory) largestSorted() int64 {
 func (v *inventory) put(name storefmt.Name, bytes int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.shelfOf(name) == nil {
-		v.sorted[name.File.Volume] = shelf{}
-	}
-	if old := v.shelfOf(name)[name]; old != nil {
-		v.count(name, -old.bytes)
-	}
-	v.shelfOf(name)[name] = &item{bytes: bytes}
+	v.drop(name)
 	v.count(name, bytes)
+	if name.Segment {
+		v.segments[name] = &item{bytes: bytes}
+		return
+	}
+	if v.sorted[name.File.Volume] == nil {
+		v.sorted[name.File.Volume] = new(shelf)
+	}
+	v.sorted[name.File.Volume].add(name.File, bytes)
 }
 
 func (v *inventory) has(name storefmt.Name) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.shelfOf(name)[name] != nil
+	return v.get(name) != nil
 }
 
 // size is zero for a copy that is missing.
 func (v *inventory) size(name storefmt.Name) int64 {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if it := v.shelfOf(name)[name]; it != nil {
+	if it := v.get(name); it != nil {
 		return it.bytes
 	}
 	return 0
@@ -140,15 +153,8 @@ func (v *inventory) countFlushed(bytes int64) {
 func (v *inventory) remove(name storefmt.Name) (borrowed int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if old := v.shelfOf(name)[name]; old != nil {
-		borrowed = old.bytes
-		v.count(name, -old.bytes)
-		v.used += borrowed
-		delete(v.shelfOf(name), name)
-	}
-	if len(v.sorted[name.File.Volume]) == 0 {
-		delete(v.sorted, name.File.Volume)
-	}
+	borrowed = v.drop(name)
+	v.used += borrowed
 	return borrowed
 }
 
@@ -156,15 +162,19 @@ func (v *inventory) remove(name storefmt.Name) (borrowed int64) {
 // replaced or removed meanwhile. It reports whether it has learned of new damage.
 func (v *inventory) judge(name storefmt.Name, damaged func() (verdict, reached bool)) (news bool) {
 	v.mu.Lock()
-	it := v.shelfOf(name)[name]
+	it := v.get(name)
 	v.mu.Unlock()
 	verdict, reached := damaged()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if !reached || it == nil || it != v.shelfOf(name)[name] {
+	if !reached || it == nil || it != v.get(name) {
 		return false
 	}
-	news, it.damaged = verdict && !it.damaged, verdict
+	if news = verdict && !it.damaged; name.Segment {
+		it.damaged = verdict
+	} else {
+		v.sorted[name.File.Volume].setDamaged(name.File, verdict)
+	}
 	return news
 }
 
@@ -175,17 +185,65 @@ func (v *inventory) bytes() (used, log, flushed int64) {
 }
 
 // list returns the copies that the request asks for.
-func (v *inventory) list(r *storerpc.ListRequest) (entries []storerpc.Entry) {
+func (v *inventory) list(r *storerpc.ListRequest) []storerpc.Entry {
+	entries := v.listSegments(r)
+	for page := range storerpc.Pages {
+		if !slices.Contains(r.Pages, uint8(page)) {
+			continue
+		}
+		from := len(entries)
+		entries = v.appendPage(entries, r.Volume, uint8(page))
+		kept := slices.DeleteFunc(entries[from:], func(e storerpc.Entry) bool {
+			return !e.Damaged && r.Except.Has(storerpc.Hash(e.Name.File, e.Bytes))
+		})
+		entries = slices.Grow(entries[:from+len(kept)], len(entries)-from) // So that a long list is seldom copied under the lock.
+	}
+	return entries
+}
+
+func (v *inventory) listSegments(r *storerpc.ListRequest) (entries []storerpc.Entry) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for _, shelf := range []shelf{v.sorted[r.Volume], v.segments} {
-		for name, it := range shelf {
-			if r.Covers(name) {
-				entries = append(entries, storerpc.Entry{Name: name, Bytes: it.bytes, Damaged: it.damaged})
-			}
+	for name, it := range v.segments {
+		if r.Covers(name) {
+			entries = append(entries, storerpc.Entry{Name: name, Bytes: it.bytes, Damaged: it.damaged})
 		}
 	}
 	return entries
+}
+
+func (v *inventory) appendPage(entries []storerpc.Entry, volume ids.Volume, page uint8) []storerpc.Entry {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if shelf := v.sorted[volume]; shelf != nil {
+		for f, it := range shelf.pages[page].items {
+			entries = append(entries, storerpc.Entry{Name: storefmt.Sorted(f), Bytes: it.bytes, Damaged: it.damaged})
+		}
+	}
+	return entries
+}
+
+// sums returns those of a volume's pages that are not empty, given the copies that are being written.
+func (v *inventory) sums(volume ids.Volume, writing map[storefmt.Name]bool) (sums []storerpc.PageSum) {
+	var arriving [storerpc.Pages]bool
+	for name := range writing {
+		if !name.Segment {
+			arriving[storerpc.PageOf(name.File)] = true
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	shelf := v.sorted[volume]
+	for i, unsound := range arriving {
+		var p page
+		if shelf != nil {
+			p = shelf.pages[i]
+		}
+		if len(p.items) > 0 || unsound {
+			sums = append(sums, storerpc.PageSum{Page: uint8(i), Files: len(p.items), Digest: p.digest, Unsound: unsound || p.damaged > 0})
+		}
+	}
+	return sums
 }
 
 // holdings sums up each volume that has a file here.
@@ -197,11 +255,7 @@ func (v *inventory) holdings() []storerpc.Holding {
 		sums[name.File.Volume] = storerpc.Holding{Volume: name.File.Volume}
 	}
 	for volume, shelf := range v.sorted {
-		sum := storerpc.Holding{Volume: volume, Files: len(shelf)}
-		for _, it := range shelf {
-			sum.Bytes += it.bytes
-		}
-		sums[volume] = sum
+		sums[volume] = storerpc.Holding{Volume: volume, Files: shelf.files, Bytes: shelf.bytes}
 	}
 	return slices.Collect(maps.Values(sums))
 }

@@ -39,7 +39,7 @@ func (f *sharedFile) Close() error {
 }
 
 // get returns a file that the caller must close.
-func (o *openFiles) get(name storefmt.Name, open func(storefmt.Name) (disk.File, error)) (disk.File, error) {
+func (o *openFiles) get(name storefmt.Name, open func(storefmt.Name) (disk.File, error)) (*sharedFile, error) {
 	o.mu.Lock()
 	shared, drops := o.files[name], o.drops
 	if shared != nil {
@@ -50,12 +50,14 @@ func (o *openFiles) get(name storefmt.Name, open func(storefmt.Name) (disk.File,
 		return shared, nil
 	}
 	f, err := open(name)
-	if err != nil || name.Segment {
-		return f, err
+	if err != nil {
+		return nil, err
 	}
 	shared = &sharedFile{File: f}
-	shared.users.Store(2)
-	_ = o.add(name, shared, drops).Close()
+	if shared.users.Store(1); !name.Segment {
+		shared.users.Add(1)
+		_ = o.add(name, shared, drops).Close()
+	}
 	return shared, nil
 }
 

@@ -111,9 +111,11 @@ func (s *store) scrub(ctx context.Context) {
 		pace := newPace(max(s.space().used/int64(scrubPeriod/time.Second), minScrubRate))
 		holdings := s.inventory.holdings()
 		for _, i := range rand.Perm(len(holdings)) {
-			for _, e := range s.inventory.list(&storerpc.ListRequest{Volume: holdings[i].Volume}) {
-				if !e.Name.Segment && ctx.Err() == nil {
-					_ = s.verifyCopy(ctx, &storerpc.CopyRequest{Name: e.Name}, pace)
+			for _, page := range rand.Perm(storerpc.Pages) {
+				for _, e := range s.inventory.appendPage(nil, holdings[i].Volume, uint8(page)) {
+					if ctx.Err() == nil {
+						_ = s.verifyCopy(ctx, &storerpc.CopyRequest{Name: e.Name}, pace)
+					}
 				}
 			}
 		}

@@ -51,6 +51,9 @@ func FollowerConfig(folder disk.FS, birth func(name string) string) (continuity.
 			c.Disk, _, _ = strings.Cut(rest, ".")
 			hasBirths = birth(e.Name) != ""
 		}
+		if !strings.HasPrefix(e.Name, "seen.") {
+			continue
+		}
 		var p timeline.Position
 		fields, _ := fmt.Sscanf(e.Name, seenFormat+".%d", &p.Generation, &p.Timeline, &p.Revision, &p.Tick, &p.Stamp, &p.Mark, &p.TokensBefore)
 		if fields >= 4 && p.After(c.Seen) {

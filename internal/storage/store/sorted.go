@@ -1,9 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/rpc"
@@ -12,9 +15,12 @@ import (
 	"github.com/terntables/tern/internal/storage/storerpc"
 )
 
-// writeBackBytes is how much of a sorted file goes to the device at a time. A
-// log's sync queues behind at most two such pieces of each file being written.
-const writeBackBytes = 1 << 20
+// Sorted files go to the device in pieces of writeBackBytes. A log's sync queues behind at most maxWriteBacks
+// of them, however many files are arriving: a recovery sends dozens at once.
+const (
+	writeBackBytes = 1 << 20
+	maxWriteBacks  = 2
+)
 
 // origin is where a sorted file is coming from.
 type origin int
@@ -79,7 +85,8 @@ func (s *store) install(name storefmt.Name, from origin, priority storerpc.Prior
 	}
 	defer func() { _ = f.Close() }()
 	w.file = f
-	if err := fill(w); err != nil {
+	err = fill(w)
+	if err := cmp.Or(s.diskFailed(name, w.writingBack.Wait()), err); err != nil {
 		return err
 	}
 	if err := s.diskFailed(name, f.Sync()); err != nil {
@@ -103,6 +110,8 @@ type pacedWriter struct {
 	file     disk.File
 	size     int64
 	started  int64 // The bytes before this are on their way to the device.
+
+	writingBack errgroup.Group // The file is sound only if all of them succeed.
 }
 
 func (w *pacedWriter) Write(p []byte) (int, error) {
@@ -115,13 +124,26 @@ func (w *pacedWriter) Write(p []byte) (int, error) {
 	w.size += int64(n)
 	// Whole pieces only, or the page at the cut would be written twice.
 	if whole := w.size - w.size%writeBackBytes; err == nil && whole > w.started {
-		err = w.file.WriteBack(w.started, whole)
+		w.writeBack(w.started, whole)
 		w.started = whole
 	}
 	if err != nil {
 		w.store.failedAt.Store(w.size + int64(len(p)-n))
 	}
 	return n, w.store.diskFailed(w.name, err)
+}
+
+// writeBack waits for its turn, but not for the device.
+func (w *pacedWriter) writeBack(from, to int64) {
+	w.store.writeBacks <- struct{}{}
+	w.writingBack.Go(func() error {
+		defer func() { <-w.store.writeBacks }()
+		err := w.file.WriteBack(from, to)
+		if err != nil {
+			w.store.failedAt.Store(to)
+		}
+		return err
+	})
 }
 
 func (w *pacedWriter) countFlushed(bytes int64) {

@@ -5,8 +5,9 @@
 package storefmt
 
 import (
-	"fmt"
 	"hash/crc32"
+	"strconv"
+	"strings"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
@@ -37,19 +38,31 @@ func Segment(f ids.File, group ids.TabletGroup) Name {
 func (n Name) Log() ids.Log { return ids.Log{Writer: n.File.Writer, Group: n.Group} }
 
 // String returns the name of the file on disk.
-func (n Name) String() string {
-	if n.Segment {
-		return fmt.Sprintf("%d-%d-%d.log%d", n.File.Volume, n.File.Writer, n.File.Seq, n.Group)
+func (n Name) String() string { return string(n.appendTo(make([]byte, 0, 64))) }
+
+func (n Name) appendTo(b []byte) []byte {
+	b = append(strconv.AppendUint(b, uint64(n.File.Volume), 10), '-')
+	b = append(strconv.AppendUint(b, uint64(n.File.Writer), 10), '-')
+	if b = strconv.AppendUint(b, n.File.Seq, 10); n.Segment {
+		return strconv.AppendUint(append(b, ".log"...), uint64(n.Group), 10)
 	}
-	return fmt.Sprintf("%d-%d-%d.sorted", n.File.Volume, n.File.Writer, n.File.Seq)
+	return append(b, ".sorted"...)
 }
 
-// ParseName is the inverse of String.
+// ParseName is the inverse of String. A node that starts calls it several times for each file.
 func ParseName(s string) (n Name, ok bool) {
-	// Scanning stops after three numbers in the name of a sorted file.
-	count, _ := fmt.Sscanf(s, "%d-%d-%d.log%d", &n.File.Volume, &n.File.Writer, &n.File.Seq, &n.Group)
-	n.Segment = count == 4
-	return n, n.String() == s
+	rest := s
+	numberBefore := func(end string) (number uint64) {
+		var digits string
+		digits, rest, _ = strings.Cut(rest, end)
+		number, _ = strconv.ParseUint(digits, 10, 64) // The comparison finds all that is wrong.
+		return number
+	}
+	n.File = ids.File{Volume: ids.Volume(numberBefore("-")), Writer: ids.Incarnation(numberBefore("-")), Seq: numberBefore(".")}
+	if rest, n.Segment = strings.CutPrefix(rest, "log"); n.Segment {
+		n.Group = ids.TabletGroup(numberBefore("."))
+	}
+	return n, string(n.appendTo(make([]byte, 0, 64))) == s
 }
 
 func unknownVersion(what string, found byte) error {

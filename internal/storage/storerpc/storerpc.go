@@ -122,7 +122,23 @@ type ReadRequest struct {
 	Name   storefmt.Name
 	Offset int64
 	Bytes  int
+	// More has ranges of sorted files whose bytes are to follow, of MaxSharedBytes in all. The call fails unless every range is whole.
+	More []SortedRange
 }
+
+// SortedRange is a range of a sorted file.
+type SortedRange struct {
+	_      struct{} `cbor:",toarray"`
+	File   ids.File
+	Offset int64
+	Bytes  int
+}
+
+// The limits of a ReadRequest that has More, with its first range.
+const (
+	MaxSharedReads = 16
+	MaxSharedBytes = 256 << 10
+)
 
 // FenceRequest names the segment that the caller wants to close.
 type FenceRequest struct {
@@ -197,21 +213,20 @@ type KeepTailReply struct {
 	Acknowledged bool // A later record shows that the first was.
 }
 
-// ListRequest names a volume. Volume zero stands for the segments of them all.
+// ListRequest asks for a volume's segments, and for some of its sorted files. Volume zero stands for the segments of all volumes.
 type ListRequest struct {
 	To
 	Volume  ids.Volume
-	InParts bool `cbor:",omitempty"` // The caller knows ListReply.More.
-	// Unless Pages is zero, only one of so many pages is wanted. Each file is on one, whatever others come and go.
-	Page  uint64 `cbor:",omitempty"`
-	Pages uint64 `cbor:",omitempty"`
+	InParts bool    `cbor:",omitempty"` // The caller knows ListReply.More.
+	Pages   []uint8 `cbor:",omitempty"` // Whose sorted files are wanted.
+	// Except leaves out the sorted files that it has at their lengths, unless they are damaged.
+	Except *Filter `cbor:",omitempty"`
+	Sums   bool    `cbor:",omitempty"` // ListReply.Sums is wanted.
 }
 
-// Covers reports whether the request asks about a file.
+// Covers reports whether a file is of the request's volume.
 func (r *ListRequest) Covers(name storefmt.Name) bool {
-	const scatter = 0x9e3779b97f4a7c15 // Writers take the volumes in turn, so the numbers in one have a stride.
-	page := (name.File.Seq + uint64(name.File.Writer)) * scatter >> 32 % max(r.Pages, 1)
-	return page == r.Page && (name.File.Volume == r.Volume || r.Volume == 0 && name.Segment)
+	return name.File.Volume == r.Volume || r.Volume == 0 && name.Segment
 }
 
 // Entry describes a node's copy of a file.
@@ -227,6 +242,7 @@ type Entry struct {
 type ListReply struct {
 	Entries []Entry
 	More    [][]Entry `cbor:",omitempty"` // The rest, if they are over PartEntries and the request allows.
+	Sums    []PageSum `cbor:",omitempty"` // Of all the volume's pages that are not empty.
 }
 
 // PartEntries is well within the longest array that codec decodes.

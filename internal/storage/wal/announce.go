@@ -34,7 +34,7 @@ func (w *Writer) announceRoll(old, next *activeSegment, holders []*files.Node, s
 	if w.tellOfRoll(near, nil, holders, stamp, witnessTimeout) {
 		return
 	}
-	for {
+	for late := time.Duration(0); ; { // The attempts that do not count.
 		standIns := standInWitnesses(w.config.Files.View(), holders)
 		if !wouldCover(standIns, holders) {
 			return
@@ -45,14 +45,19 @@ func (w *Writer) announceRoll(old, next *activeSegment, holders []*files.Node, s
 				return
 			}
 		}
-		if time.Since(began) >= cutOffAfter {
+		if time.Since(began)-late >= cutOffAfter {
 			w.giveUp(errs.New(errs.Unknown, "log %v is cut off from the storage nodes that could witness its roll", w.config.Log))
 			return
 		}
 		nodes := append(slices.DeleteFunc(slices.Clone(near), func(n *files.Node) bool { return among(standIns, n) }), standIns...)
-		if retry.Wait(w.ctx) != nil || w.tellOfRoll(nodes, pair, holders, stamp, max(timeout, witnessTimeout)) {
+		if retry.Wait(w.ctx) != nil {
 			return
 		}
+		asked, timeout := time.Now(), max(timeout, witnessTimeout)
+		if w.tellOfRoll(nodes, pair, holders, stamp, timeout) {
+			return
+		}
+		late += time.Since(asked) - listenedFor(asked, timeout)
 	}
 }
 

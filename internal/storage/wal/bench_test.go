@@ -12,6 +12,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/meta/kv/memkv"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
@@ -30,18 +31,20 @@ func BenchmarkLog(b *testing.B) {
 		name           string
 		callers, bytes int // No bytes means Confirm.
 		sortedMBs      int
+		filesAtOnce    int
 		every          time.Duration // Calls begin on schedule, so that a stall counts against all it delays.
 	}{
-		{"append", 1, 1 << 10, 0, 0},
-		{"append-crowd", 64, 32 << 10, 0, 0},
-		{"append-beside-files", 256, 32 << 10, 100, time.Millisecond},
-		{"confirm", 1, 0, 0, 0},
-		{"confirm-crowd", 64, 0, 0, 0},
+		{"append", 1, 1 << 10, 0, 0, 0},
+		{"append-crowd", 64, 32 << 10, 0, 0, 0},
+		{"append-beside-files", 256, 32 << 10, 100, 1, time.Millisecond},
+		{"append-beside-a-recovery", 256, 32 << 10, 200, 32, time.Millisecond},
+		{"confirm", 1, 0, 0, 0, 0},
+		{"confirm-crowd", 64, 0, 0, 0, 0},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			w, creator, k := onRealDisks(b)
 			if c.sortedMBs > 0 {
-				defer writeSortedFiles(b, creator, k, c.sortedMBs)()
+				defer writeSortedFiles(b, creator, k, c.sortedMBs, c.filesAtOnce)()
 			}
 			record, latencies := make([]byte, c.bytes), make([]time.Duration, b.N)
 			var next atomic.Int64
@@ -106,21 +109,27 @@ func onRealDisks(b *testing.B) (*wal.Writer, *files.Creator, *replication.Manage
 	return w, creator, k
 }
 
-// writeSortedFiles writes files of 64 MB in bursts, at an average rate, until stop.
-func writeSortedFiles(b *testing.B, creator *files.Creator, k *replication.Manager, megabytesPerSecond int) (stop func()) {
+// writeSortedFiles writes bursts of 64 MB, or of 8 MB for each of many files, at an average rate, until stop.
+func writeSortedFiles(b *testing.B, creator *files.Creator, k *replication.Manager, megabytesPerSecond, atOnce int) (stop func()) {
 	ctx, cancel := context.WithCancel(b.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
-		began, contents := time.Now(), make([]byte, 64e6)
-		for written := 0; backoff.Sleep(ctx, time.Until(began.Add(time.Duration(written)*time.Second/time.Duration(megabytesPerSecond)))) == nil; written += 64 {
-			old, _, _ := k.List(b.Context(), replication.Everything()) // At worst the disk fills sooner.
-			w, err := creator.Create(b.Context(), storerpc.Routine)
-			check(b, err)
-			_, err = w.Write(contents)
-			check(b, err)
-			check(b, w.Finish())
-			w.Release()
-			check(b, k.Delete(b.Context(), old))
+		each := max(64/atOnce, 8)
+		began, contents := time.Now(), make([]byte, each*1e6)
+		for written := 0; backoff.Sleep(ctx, time.Until(began.Add(time.Duration(written)*time.Second/time.Duration(megabytesPerSecond)))) == nil; written += each * atOnce {
+			old, _ := k.List(b.Context(), replication.Everything()) // At worst the disk fills sooner.
+			check(b, parallel.Times(b.Context(), atOnce, atOnce, func(ctx context.Context, _ int) error {
+				w, err := creator.Create(ctx, storerpc.Routine)
+				if err != nil {
+					return err
+				}
+				defer w.Release()
+				if _, err := w.Write(contents); err != nil {
+					return err
+				}
+				return w.Finish()
+			}))
+			check(b, k.Delete(b.Context(), old.Files))
 		}
 	})
 	return func() {

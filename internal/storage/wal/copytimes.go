@@ -49,3 +49,26 @@ func (r *replica) timeAnswer(synced int64) {
 		r.writer.copyTimes.Add(time.Since(r.appendOwed))
 	}
 }
+
+// commitTimer times one commit after another, from when its records are sent. Its methods need Writer.mu.
+type commitTimer struct {
+	through uint64    // The last position of the commit that is being timed.
+	since   time.Time // Zero if there is none.
+	took    atomic.Int64
+}
+
+func (c *commitTimer) began(through uint64, now time.Time) {
+	if c.since.IsZero() && through > c.through {
+		c.through, c.since = through, now
+	}
+}
+
+func (c *commitTimer) ended(durable uint64) {
+	if !c.since.IsZero() && durable >= c.through {
+		c.took.Store(int64(time.Since(c.since)))
+		c.since = time.Time{}
+	}
+}
+
+// CommitTime returns how long the storage nodes took over a recent commit. A record may first have waited for the beat.
+func (w *Writer) CommitTime() time.Duration { return time.Duration(w.commits.took.Load()) }

@@ -55,6 +55,14 @@ func (w *Writer) Unread(c Cursor) (_ Cursor, bytes int64) {
 	return c, bytes
 }
 
+// Seek returns the cursor from which Follow gets soonest to the record after a position. That is c, if it is earlier in the same segment.
+func (w *Writer) Seek(c Cursor, after ids.Position) Cursor {
+	if segments, _ := w.durableAfter(after); len(segments) > 0 && segments[0].File == c.segment && c.After <= after {
+		return c
+	}
+	return Cursor{After: after}
+}
+
 var errEnough = errors.New("the reader wants no more")
 
 // Follow reads the durable records after a cursor back from the storage nodes, until each returns false. A record is valid only

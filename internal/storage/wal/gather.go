@@ -20,6 +20,8 @@ const (
 	// Those who send single rows want their answer, so rowLevel is the most that a record waits which is Urgent or under batchBytes.
 	rowLevel, batchLevel = 2, 4
 	batchBytes           = 2 << 10
+	// A log is crowded if it has so many records in each of the longest beats that they may wait for. They may then wait for twice as long.
+	crowdRecords = 2
 	// enoughBytes are worth a commit of their own.
 	enoughBytes = 256 << 10
 
@@ -40,6 +42,7 @@ type gatherer struct {
 	goDown  bool // The direction of the next trial.
 	rest    int  // Periods before that.
 	company int  // Periods before the writer counts as lone.
+	extra   int  // One while the log is crowded.
 
 	ends      time.Time // This period does.
 	now, last tally     // Of this period, and the one before.
@@ -62,14 +65,16 @@ func (g *gatherer) add(now time.Time, bytes int, contents Contents, beside bool)
 	}
 	level, isBatch := g.level+g.trial, !contents.Urgent && bytes >= batchBytes
 	if !isBatch {
-		level = min(level, rowLevel)
+		level = min(level, rowLevel+g.extra)
 	}
 	g.now = tally{g.now.records + 1, g.now.cells + float64(max(contents.Cells, 1)), g.now.batches || isBatch}
 	if level == 0 {
 		return now
 	}
-	return nextMultiple(g.sentAt, shortestBeat<<(level-1))
+	return nextMultiple(g.sentAt, beatOf(level))
 }
+
+func beatOf(level int) time.Duration { return shortestBeat << (level - 1) }
 
 // pace returns the first byte of a message to a quiet segment.
 func (g *gatherer) pace() []byte {
@@ -89,13 +94,18 @@ func (g *gatherer) endPeriod(now time.Time) {
 	if g.now.batches {
 		top = batchLevel
 	}
+	if g.extra = 0; idle == 0 && g.now.records >= float64(crowdRecords*period/beatOf(top)) {
+		g.extra = 1
+	}
+	top += g.extra
+	g.level = min(g.level, top)
 	switch g.company -= 1 + idle; {
 	case g.company <= 0:
 		*g = gatherer{sentAt: g.sentAt}
 	case g.trial != 0:
 		margin := max(leastMargin, 1/math.Sqrt(g.last.records))
 		if gain := g.now.cells/g.last.cells - 1; g.trial > 0 && gain > -margin || gain > 2*margin {
-			g.level += g.trial
+			g.level = min(max(g.level+g.trial, 0), top)
 		} else {
 			g.rest, g.goDown = restPeriods, !g.goDown
 		}
@@ -103,7 +113,6 @@ func (g *gatherer) endPeriod(now time.Time) {
 	case g.rest > 0:
 		g.rest--
 	default:
-		g.level = min(g.level, top)
 		if g.trial, g.goDown = 1, g.level == top || g.goDown && g.level > 0; g.goDown {
 			g.trial = -1
 		}
@@ -127,6 +136,7 @@ func (w *Writer) release(now time.Time) {
 	for _, l := range w.open {
 		l.enqueue(w.pending[w.released:], now)
 	}
+	w.commits.began(w.last.Load(), now)
 	w.released, w.heldBytes, w.releaseAt, w.gatherer.sentAt = len(w.pending), 0, time.Time{}, now
 	w.stir()
 }

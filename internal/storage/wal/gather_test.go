@@ -64,23 +64,28 @@ func TestCallersWhoWaitForEachAnswerKeepTheirThroughput(t *testing.T) {
 }
 
 func TestAStreamKeepsToItsBudget(t *testing.T) {
+	const length = 2 * time.Minute
 	for name, test := range map[string]struct {
-		bytes  int
-		urgent bool
-		beat   time.Duration
+		bytes     int
+		urgent    bool
+		gap, beat time.Duration
 	}{
-		"rows":              {100, false, 3 * time.Millisecond},
-		"many rows at once": {batchBytes, true, 3 * time.Millisecond},
-		"batches":           {batchBytes, false, 12 * time.Millisecond},
+		"rows":              {100, false, 310 * time.Microsecond, 6 * time.Millisecond},
+		"few rows":          {100, false, 1700 * time.Microsecond, 3 * time.Millisecond},
+		"many rows at once": {batchBytes, true, 310 * time.Microsecond, 6 * time.Millisecond},
+		"batches":           {batchBytes, false, 310 * time.Microsecond, 24 * time.Millisecond},
 	} {
 		m := newModel()
-		for at := time.Duration(0); at < time.Minute; at += 310 * time.Microsecond {
+		for at := time.Duration(0); at < length; at += test.gap {
 			m.write(m.start.Add(at), test.bytes, test.urgent)
+			if at%(100*test.gap) == 0 { // So it is never lone.
+				m.write(m.start.Add(at), test.bytes, test.urgent)
+			}
 		}
-		if budget := int(time.Minute / test.beat); m.commits > budget*13/10 || m.longestWait > test.beat {
+		if budget := int(length / test.beat); m.commits > budget*13/10 || m.longestWait > test.beat {
 			t.Errorf("%s: %d commits in %d beats, and a wait of %v", name, m.commits, budget, m.longestWait)
 		}
-		m.start, m.longestWait = m.start.Add(time.Minute+2*time.Second), 0
+		m.start, m.longestWait = m.start.Add(length+2*time.Second), 0
 		if m.loop(1, test.bytes); m.longestWait != 0 {
 			t.Errorf("%s: a lone writer who came later waited for %v", name, m.longestWait)
 		}

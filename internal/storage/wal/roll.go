@@ -8,6 +8,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/health"
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
@@ -140,14 +141,23 @@ func (w *Writer) due(open *activeSegment) bool {
 // keep the tablets from one that could serve them.
 func (w *Writer) giveUpIfCutOff() {
 	for w.sleepAfter(w.awake, 0) {
-		for since, durable := time.Now(), w.synced(); !w.atRest() && backoff.Sleep(w.ctx, stallAfter/2) == nil; {
+		for cutOff, durable, began := time.Duration(0), w.synced(), time.Now(); !w.atRest() && backoff.Sleep(w.ctx, stallAfter/2) == nil; began = time.Now() {
 			if w.responsive() || w.synced() > durable || !w.config.Files.View().Writable() {
-				since, durable = time.Now(), w.synced()
-			} else if time.Since(since) >= cutOffAfter {
+				cutOff, durable = 0, w.synced()
+			} else if cutOff += listenedFor(began, stallAfter/2); cutOff >= cutOffAfter {
 				w.giveUp(errs.New(errs.Unknown, "log %v is cut off from storage nodes that are running", w.config.Log))
 			}
 		}
 	}
+}
+
+// listenedFor returns how much of a wait, which was to end by a limit, counts towards cutOffAfter.
+// None does if this process woke late: it was then starved or stopped, and no other node is to blame for the silence.
+func listenedFor(began time.Time, limit time.Duration) time.Duration {
+	if waited := time.Since(began); waited < limit+health.BeatEvery {
+		return waited
+	}
+	return 0
 }
 
 func (w *Writer) atRest() bool {

@@ -66,6 +66,32 @@ func (w *Writer) Trim(ctx context.Context, through ids.Position) error {
 	}
 }
 
+// TrimOrHold is Trim up to trimmable. It keeps the other segments that have no record after flushed, and records that no replay needs them.
+func (w *Writer) TrimOrHold(ctx context.Context, flushed, trimmable ids.Position) error {
+	if err := w.Trim(ctx, trimmable); err != nil {
+		return err
+	}
+	for {
+		w.mu.Lock()
+		var held Segment
+		if i := slices.IndexFunc(w.closed, func(s closedSegment) bool { return !s.Flushed }); i >= 0 {
+			held = w.closed[i].Segment
+		}
+		w.mu.Unlock()
+		if flushed == trimmable || !held.Closed || held.Last > flushed {
+			return nil
+		}
+		if err := w.config.Registry.MarkFlushed(ctx, held); err != nil {
+			return err
+		}
+		w.mu.Lock()
+		if i := slices.IndexFunc(w.closed, func(s closedSegment) bool { return s.File == held.File }); i >= 0 {
+			w.closed[i].Flushed = true
+		}
+		w.mu.Unlock()
+	}
+}
+
 // Spent returns the end and the size of the segments that Trim would drop.
 func (w *Writer) Spent(through ids.Position) (last ids.Position, bytes int64) {
 	w.mu.Lock()

@@ -66,6 +66,7 @@ type Writer struct {
 	progressed notify.Signal // A node has synced more.
 
 	copyTimes CopyTimes
+	commits   commitTimer
 	asked     atomic.Uint64 // Counts the calls of Confirm.
 
 	// These change only under mu. Invariant: settled <= durable <= last.
@@ -161,7 +162,9 @@ func (w *Writer) enqueue(contents Contents, record storefmt.Record) ids.Position
 		record.Stamp(w.config.Log, position, w.synced())
 		w.pending = append(w.pending, record)
 		now := time.Now()
-		if !w.handOver(contents.Carriage, record, now) {
+		if w.handOver(contents.Carriage, record, now) {
+			w.commits.began(uint64(position), now)
+		} else {
 			w.gather(now, len(record), contents)
 		}
 		if w.heat.add(now, len(record)) {
@@ -237,7 +240,7 @@ func (w *Writer) acknowledge() {
 		l.durableBytes += bytes
 	}
 	w.pending, w.released = slices.Delete(w.pending, 0, count), w.released-count
-	w.durable.Add(uint64(count))
+	w.commits.ended(w.durable.Add(uint64(count)))
 	w.silence()
 	w.settleRecords()
 	w.refusedSince = time.Time{}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -122,7 +123,7 @@ func (j *journal) load(into notes, giveUp bool) (failures error) {
 	}
 	j.listed = true
 	for _, e := range entries {
-		if slices.Contains(j.names, e.Name) {
+		if !strings.HasPrefix(e.Name, "witness.") || slices.Contains(j.names, e.Name) {
 			continue
 		}
 		var number uint64

@@ -85,7 +85,7 @@ type Throttle struct {
 	rate   float64       // Bytes a second; at least minRate.
 	owed   float64       // The bytes admitted and not yet paid for,
 	asOf   time.Time     // at this time.
-	unfelt time.Duration // How long it is since a write had to wait.
+	unfelt time.Duration // How long it is since a write was refused.
 }
 
 // Adjust returns the throttle for the next period: t, a new one if t is nil and
@@ -121,9 +121,8 @@ func (t *Throttle) Share(n int) *Throttle {
 	return &Throttle{rate: max(t.rate/float64(n), minRate)}
 }
 
-// Admit says how long a write must wait. If that is more than timeout, the write
-// is refused, and the wait says when to try again.
-func (t *Throttle) Admit(now time.Time, bytes int, timeout time.Duration) (wait time.Duration, admitted bool) {
+// Admit counts a write, and returns zero. Or it refuses the write, and says for how long it will go on refusing.
+func (t *Throttle) Admit(now time.Time, bytes int) (wait time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now.After(t.asOf) {
@@ -131,10 +130,8 @@ func (t *Throttle) Admit(now time.Time, bytes int, timeout time.Duration) (wait 
 	}
 	if t.owed > 0 {
 		t.unfelt = 0
-	}
-	if wait = time.Duration(max(t.owed, 0) / t.rate * float64(time.Second)); wait > timeout {
-		return min(wait-timeout/2, 2*timeout), false
+		return max(time.Duration(t.owed/t.rate*float64(time.Second)), 1)
 	}
 	t.owed += float64(bytes) // A write is paid for after it, so that one of any size gets through in the end.
-	return wait, true
+	return 0
 }

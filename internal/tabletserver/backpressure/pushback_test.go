@@ -16,7 +16,6 @@ import (
 const (
 	step    = 50 * time.Millisecond
 	period  = 250 * time.Millisecond
-	timeout = 400 * time.Millisecond
 	shrinks = 7 // From a buffer to a file.
 	workers = 2
 	plenty  = 100 << 20
@@ -103,13 +102,13 @@ func (s *server) write() (sum float64) {
 			if h.throttle == nil {
 				continue
 			}
-			if _, admitted := h.throttle.Admit(s.now, 0, timeout); !admitted {
+			if h.throttle.Admit(s.now, 0) > 0 {
 				return sum
 			}
 		}
 		for _, h := range s.shelves {
 			if h.throttle != nil {
-				h.throttle.Admit(s.now, int(size*h.share), timeout)
+				h.throttle.Admit(s.now, int(size*h.share))
 			}
 			h.buffered, h.period = h.buffered+size*h.share, h.period+size*h.share
 		}
@@ -251,16 +250,16 @@ func TestWritersMeetASlopeAndThenReturnToFullRate(t *testing.T) {
 func TestALargeWriteGetsThroughAndIsPaidForAtTheRateOfTheDay(t *testing.T) {
 	debt := backpressure.Debt{Backlog: backpressure.Backlog{Now: time.Hour}, Depth: 16, Overdue: true, FlushBytes: 1 << 20, Written: 2000}
 	throttle, now := backpressure.Adjust(nil, debt, period), time.Unix(0, 0)
-	if _, admitted := throttle.Admit(now, 100<<20, timeout); !admitted {
+	if throttle.Admit(now, 100<<20) > 0 {
 		t.Fatal("a large write was refused by a throttle that nothing had used")
 	}
-	if wait, admitted := throttle.Admit(now, 1, timeout); admitted || wait <= 0 {
-		t.Fatalf("the next was admitted: %t, after %v", admitted, wait)
+	if throttle.Admit(now, 1) <= 0 {
+		t.Fatal("the next was admitted")
 	}
 	for range time.Minute / period {
 		now = now.Add(period)
 		throttle = backpressure.Adjust(throttle, backpressure.Debt{}, period)
-		if _, admitted := throttle.Admit(now, 1, timeout); admitted {
+		if throttle.Admit(now, 1) == 0 {
 			return
 		}
 	}
@@ -274,10 +273,10 @@ func TestARateDoesNotClimbFromTheFloorOnceATabletIsMerged(t *testing.T) {
 	for range lately / period {
 		throttle = backpressure.Adjust(throttle, debt, period)
 	}
-	throttle.Admit(now, batch, timeout)
+	throttle.Admit(now, batch)
 	debt.Now, debt.Depth, debt.Overdue, debt.Written = 0, 2, false, 0
 	for began := now; ; now = now.Add(period) {
-		if _, admitted := throttle.Admit(now, batch, timeout); admitted {
+		if throttle.Admit(now, batch) == 0 {
 			if waited := now.Sub(began); waited > lately {
 				t.Errorf("with no merge due, a write waited %v", waited)
 			}
@@ -303,13 +302,13 @@ func TestAStayAtTheWallIsNotPaidForLongAfterIt(t *testing.T) {
 			Backlog: backpressure.Backlog{Now: merge, Lately: merge}, Depth: c.depth, Overdue: true, Buffered: c.buffered, FlushBytes: flush, Written: flush,
 		}
 		throttle, now := backpressure.Adjust(nil, debt, period), time.Unix(0, 0)
-		throttle.Admit(now, flush/2, timeout)
+		throttle.Admit(now, flush/2)
 		// waitOut reports whether a write is admitted at the end of a merge's time.
 		waitOut := func() (admitted bool) {
 			for range merge / period {
 				now, throttle = now.Add(period), backpressure.Adjust(throttle, debt, period)
 				if admitted = throttle == nil; !admitted {
-					_, admitted = throttle.Admit(now, 0, timeout)
+					admitted = throttle.Admit(now, 0) == 0
 				}
 			}
 			return admitted

@@ -21,7 +21,7 @@ import (
 const (
 	// burstBytes is how far merging may get ahead of its limit.
 	burstBytes = 64 << 10
-	// A merge that has time rests for longestRest after each stint, if a write has lately waited slowCommit for the log.
+	// A merge that has time rests for longestRest after each stint, if a commit of the log has lately taken slowCommit.
 	stint       = 10 * time.Millisecond
 	longestRest = 200 * time.Millisecond
 	slowCommit  = 25 * time.Millisecond
@@ -65,14 +65,14 @@ func (p *Pacer) SetLimit(limit int64) {
 // Limited reports whether there is a limit.
 func (p *Pacer) Limited() bool { return p.limiter.Limit() != rate.Inf }
 
-// Committed is told how long each write has waited for the log.
+// Committed is told how long the log's commits take.
 func (p *Pacer) Committed(waited time.Duration) {
 	if waited >= slowCommit {
 		p.lastSlow.Store(new(time.Now()))
 	}
 }
 
-// LogIsSlow reports whether a write has lately waited long for the log.
+// LogIsSlow reports whether a commit has lately been.
 func (p *Pacer) LogIsSlow() bool {
 	last := p.lastSlow.Load()
 	return last != nil && time.Since(*last) < longestRest

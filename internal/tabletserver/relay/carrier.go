@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/meta/registry"
@@ -22,7 +23,8 @@ const (
 
 // carrier takes the log records of one beat to the storage nodes, in as few calls as it can.
 type carrier struct {
-	relay *Relay
+	relay   *Relay
+	brought atomic.Int64 // Parcels, so far.
 
 	mu       sync.Mutex // Guards the fields below.
 	expected int        // Deliveries that may yet bring a parcel.
@@ -50,6 +52,7 @@ func (c *carrier) add(p *parcel) {
 			c.next = &shipment{done: make(chan struct{})}
 		}
 		c.next.parcels = append(c.next.parcels, p)
+		c.brought.Add(1)
 	}
 	s, last := c.next, c.expected == 0
 	switch {
@@ -87,7 +90,7 @@ func (c *carrier) ship() {
 		return
 	}
 	defer close(s.done)
-	c.relay.carried.Add(int64(len(s.parcels)))
+	c.relay.counts.carried.Add(int64(len(s.parcels)))
 	slices.SortFunc(s.parcels, func(a, b *parcel) int { return cmp.Compare(a.Extent.Offset, b.Extent.Offset) })
 	byHolder := map[storerpc.Holder][]*parcel{}
 	for _, p := range s.parcels {

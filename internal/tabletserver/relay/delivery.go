@@ -3,8 +3,10 @@ package relay
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
@@ -23,55 +25,62 @@ const Deliver = rpc.Method[wire.SharedWrite, Receipt]("relay.deliver")
 // The relay then tells it how many bytes each holder has acknowledged.
 const carryingDeliver = rpc.Stream[wire.SharedWrite](Deliver)
 
-// maxDeliveries bounds those to one owner that have not been answered. Each table has one in a beat.
+// maxDeliveries bounds those to one owner that wait or are in flight. Each flow has one of each, unless its shares fill that.
 const maxDeliveries = 32
 
 // Receipt says what became of the shares of a delivery.
 type Receipt struct {
-	_       struct{}     `cbor:",toarray"`
-	Refused []int        // Ascending.
-	Logged  wire.LogMark // The record of all the others. It is zero if their outcome is unknown.
-	Reading late.ClockSample
+	wire.ShareOutcomes
+	Reading late.ClockSample `cbor:"10,keyasint"`
 }
 
-func (r *Receipt) outcome(share int) wire.ShareOutcome {
-	if _, refused := slices.BinarySearch(r.Refused, share); refused {
-		return wire.ShareOutcome{Refused: true}
-	}
-	return wire.ShareOutcome{Logged: r.Logged}
-}
-
-// receiptOf returns that of so many shares whose write has failed as a whole.
-func receiptOf(err error, shares int) (r Receipt) {
-	if errs.KindOf(err).Refused() {
-		for i := range shares {
-			r.Refused = append(r.Refused, i)
-		}
+// receiptOf returns that of so many shares whose call has failed.
+func receiptOf(err error, shares int) *Receipt {
+	r := &Receipt{ShareOutcomes: wire.ShareOutcomes{Logged: make(wire.LogMarks, shares), Failures: make([]wire.ShareFailure, shares)}}
+	failure := errs.From(err)
+	for i := range r.Failures {
+		r.Failures[i] = wire.ShareFailure{Share: i, Error: failure}
 	}
 	return r
 }
 
-// delivery is the shares of one beat for one table at one owner.
+// declined reports whether the owner has had no room for the call. That gives no reading, but shows that it is there.
+func (r *Receipt) declined() bool {
+	return r.Reading.BootID == 0 && len(r.Failures) > 0 && errs.Is(r.Failures[0].Error, errs.Busy)
+}
+
+// flow is what an owner admits deliveries by. Each has its own, so that one which the owner keeps waiting holds up no other.
+type flow struct {
+	table      ids.Table
+	background bool // See admit.Background.
+}
+
+// delivery is the shares of one call, of one flow at one owner.
 type delivery struct {
-	to      *member
-	table   ids.Table
+	to *member
+	flow
 	cells   *block.Block // Nil once it has been sent.
 	entries []int        // Empty while each has one cell.
 	shares  wire.Shares
 	sums    []uint64
-	receipt Receipt // Set before the beat is over.
+	sent    bool
+
+	receipt *Receipt // Set before ended is, and done is closed.
+	ended   atomic.Bool
+	done    chan struct{}
 }
 
-func newDelivery(to *member, table ids.Table) *delivery {
-	return &delivery{to: to, table: table, cells: blocks.Get().(*block.Block), shares: make(wire.Shares, 0, to.lastShares*5/4)}
+func newDelivery(to *member, f flow) *delivery {
+	return &delivery{to: to, flow: f, cells: blocks.Get().(*block.Block), shares: make(wire.Shares, 0, to.lastShares*5/4), done: make(chan struct{})}
 }
 
-// add adds a share, whose entries have some sizes or else one cell each. It reports false if there is no room.
-func (d *delivery) add(share wire.Share, checksum uint64, cells block.Span, sizes []int) bool {
-	// A share adds no more than the write that it came in.
-	if len(d.shares) == wire.MaxShares || d.cells.Size()+cells.Block.Size() > wire.MaxSharedBytes || d.cells.Len()+cells.To-cells.From > cell.MaxMutations {
-		return false
-	}
+// fits reports whether there is room for a share. That adds no more bytes than the write that it came in.
+func (d *delivery) fits(cells block.Span) bool {
+	return len(d.shares) < wire.MaxShares && d.cells.Size()+cells.Block.Size() <= wire.MaxSharedBytes && d.cells.Len()+cells.To-cells.From <= cell.MaxMutations
+}
+
+// add adds a share, whose entries have some sizes or else one cell each.
+func (d *delivery) add(share wire.Share, checksum uint64, cells block.Span, sizes []int) (index int) {
 	if len(d.entries) > 0 || cells.To-cells.From > share.Entries {
 		if len(d.entries) == 0 {
 			d.entries = slices.Repeat([]int{1}, d.cells.Len())
@@ -83,33 +92,33 @@ func (d *delivery) add(share wire.Share, checksum uint64, cells block.Span, size
 	}
 	d.cells.AddSpan(cells)
 	d.shares, d.sums = append(d.shares, share), append(d.sums, checksum)
-	return true
+	return len(d.shares) - 1
 }
 
-// outcome returns that of a share, once the beat is over. Without a delivery it was never sent.
-func (d *delivery) outcome(share int) wire.ShareOutcome {
-	if d == nil {
-		return wire.ShareOutcome{Refused: true}
-	}
-	o := d.receipt.outcome(share)
-	if now := d.receipt.Reading; o.Refused && now.BootID == d.shares[share].BootID {
-		o.AssignmentEpoch = now.AssignmentEpoch
-	}
-	return o
+// end lets the delivery's writers see its receipt. It needs Relay.mu.
+func (d *delivery) end(receipt *Receipt) {
+	d.to.deliveries = slices.DeleteFunc(d.to.deliveries, func(other *delivery) bool { return other == d })
+	d.to.lastShares, d.receipt = len(d.shares), receipt
+	d.ended.Store(true)
+	close(d.done)
 }
 
 // deliver makes the one attempt at a delivery.
-func (r *Relay) deliver(ctx context.Context, d *delivery, c *carrier) {
-	request := wire.SharedWrite{Table: d.table, Cells: d.cells.Encode(nil, block.Fast), Entries: d.entries, Shares: d.shares, Sums: d.sums, Carries: true}
+func (r *Relay) deliver(ctx context.Context, d *delivery, c *carrier) *Receipt {
+	request := wire.SharedWrite{
+		Table: d.table, Cells: d.cells.Encode(nil, block.Fast), Entries: d.entries, Shares: d.shares, Sums: d.sums, Carries: true, NextMove: d.to.nextMove.Load(),
+	}
 	d.cells.Reset()
 	blocks.Put(d.cells)
 	d.cells = nil
+	if d.background {
+		ctx = admit.Background(ctx)
+	}
 	receipt, err := r.exchange(ctx, d.to.addr, &request, c)
 	if err != nil {
-		d.receipt = receiptOf(err, len(d.shares))
-	} else {
-		d.receipt = *receipt
+		return receiptOf(err, len(d.shares))
 	}
+	return receipt
 }
 
 // exchange is Deliver.Call, and carries the owner's record if it is asked to.
@@ -139,7 +148,7 @@ func (r *Relay) exchange(ctx context.Context, addr string, request *wire.SharedW
 		return nil, err
 	}
 	receipt := new(Receipt)
-	if !call.Ended() || codec.Unmarshal(message, receipt) != nil {
+	if !call.Ended() || codec.Unmarshal(message, receipt) != nil || len(receipt.Logged) != len(request.Shares) {
 		return nil, errs.New(errs.Unknown, "%s has sent a malformed receipt", addr)
 	}
 	return receipt, nil

@@ -3,8 +3,10 @@ package relay
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/cluster/relaygroup"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -17,40 +19,54 @@ const (
 	// askEvery paces the questions to a member, and askTimeout bounds each.
 	askEvery, askTimeout = 100 * time.Millisecond, 2 * time.Second
 	// askWaitLimit is how long a silent member keeps a writer from the others' readings.
-	askWaitLimit = 100 * time.Millisecond
+	askWaitLimit = askEvery
+	// maxAwaited is more servers than any group has.
+	maxAwaited = 4 * relaygroup.Size
 )
 
 // group is what a relay knows of the servers that it passes shares on to.
 type group struct {
-	all     [][]string      // The answer to wire.RelayGroups.
-	stale   <-chan struct{} // Closed when the roster has changed. Nil before the first cut.
-	members []*member
-	phase   float64            // See relaygroup.Phase.
-	byLife  map[uint64]*member // Those that have a reading.
+	all      [][]string      // The answer to wire.RelayGroups.
+	stale    <-chan struct{} // Closed when the roster has changed. Nil before the first cut.
+	members  []*member
+	phase    float64            // See relaygroup.Phase.
+	byBootID map[uint64]*member // Those that have a reading.
 }
 
 type member struct {
 	addr string
-	// heard is nil unless it has answered the last call. So a server that is silent holds up only the beats that were under way.
+	// heard is nil unless it has answered the last call. So a server that is silent leaves only one delivery of each table in doubt.
 	heard   *late.Heard
 	failed  bool // It has been called, and heard is nil.
 	askedAt time.Time
 	asking  chan struct{} // Closed when the question that is under way has ended. Otherwise nil.
 
-	boarding   []*delivery // In the next beat.
-	deliveries int         // Those, and the ones that have not been answered.
+	deliveries []*delivery // Those that wait or are in flight, oldest first.
 	lastShares int
-
-	questions chan struct{} // Held, by sending, for each about a share.
+	nextMove   atomic.Uint64 // In its MoveLog.
 }
 
-// hear notes the end of a call to a member. The reading is zero if it failed.
-func (g *group) hear(m *member, reading late.ClockSample) {
+// hear notes the end of a call to a member. The receipt's reading is zero if it failed. It needs r.mu.
+func (r *Relay) hear(m *member, receipt *Receipt) {
+	reading := receipt.Reading
 	if m.heard != nil && m.heard.BootID != reading.BootID {
-		delete(g.byLife, m.heard.BootID)
+		delete(r.group.byBootID, m.heard.BootID)
 	}
-	if m.heard, m.failed = nil, reading.BootID == 0; !m.failed {
-		m.heard, g.byLife[reading.BootID] = late.Hear(reading), m
+	if reading.BootID == 0 {
+		m.heard, m.failed = nil, true
+		return
+	}
+	if m.heard == nil {
+		close(r.revived)
+		r.revived = make(chan struct{})
+	}
+	m.heard, m.failed, r.group.byBootID[reading.BootID] = late.Hear(reading), false, m
+	if m.nextMove.Swap(receipt.NextMove) == receipt.NextMove {
+		return
+	}
+	for _, move := range receipt.Moves {
+		move.Addr, move.BootID, move.AssignmentEpoch = m.addr, reading.BootID, reading.AssignmentEpoch
+		r.moves.Add(move)
 	}
 }
 
@@ -60,7 +76,7 @@ func (r *Relay) cut() {
 	if stale == r.group.stale {
 		return
 	}
-	next := group{stale: stale, byLife: map[uint64]*member{}}
+	next := group{stale: stale, byBootID: map[uint64]*member{}}
 	for _, servers := range relaygroup.Cut(roster) {
 		addrs := make([]string, len(servers))
 		for i, s := range servers {
@@ -71,12 +87,12 @@ func (r *Relay) cut() {
 	own := relaygroup.Of(r.Name, len(roster))
 	next.phase = relaygroup.Phase(own, roster)
 	for _, addr := range next.all[own] {
-		m := &member{addr: addr, questions: make(chan struct{}, maxQuestions)}
+		m := &member{addr: addr}
 		if i := slices.IndexFunc(r.group.members, func(m *member) bool { return m.addr == addr }); i >= 0 {
 			m = r.group.members[i]
 		}
 		if next.members = append(next.members, m); m.heard != nil {
-			next.byLife[m.heard.BootID] = m
+			next.byBootID[m.heard.BootID] = m
 		}
 	}
 	r.group = next
@@ -92,9 +108,15 @@ func (r *Relay) groups(context.Context, *rpc.None) (*[][]string, error) {
 	return new(r.group.all), nil
 }
 
-func (r *Relay) readings(ctx context.Context, _ *rpc.None) (*[]wire.Member, error) {
+func (r *Relay) readings(ctx context.Context, request *wire.ReadingsRequest, writer *rpc.Peer) (*wire.Readings, error) {
 	if r.Unfit() {
 		return nil, errUnfit
+	}
+	readings := &wire.Readings{Writers: writer.Connections()}
+	awaited := request.Awaited[:min(len(request.Awaited), maxAwaited)]
+	if began := time.Now(); len(awaited) > 0 {
+		r.awaitAny(ctx, awaited)
+		readings.Waited = time.Since(began)
 	}
 	ctx, cancel := context.WithTimeout(ctx, askWaitLimit)
 	defer cancel()
@@ -106,14 +128,51 @@ func (r *Relay) readings(ctx context.Context, _ *rpc.None) (*[]wire.Member, erro
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now, members := time.Now(), make([]wire.Member, len(r.group.members))
-	for i, m := range r.group.members {
-		if members[i].Addr = m.addr; m.heard != nil && now.Sub(m.heard.At()) < readingLife {
-			members[i].Reading = m.heard.By(now)
-			members[i].Reading.Seen = m.heard.Elapsed
+	now := time.Now()
+	for _, m := range r.group.members {
+		member := wire.Member{Addr: m.addr}
+		if m.heardWithin(readingLife, now) {
+			member.Reading = m.heard.By(now)
+			member.Reading.Seen = m.heard.Elapsed
 		}
+		readings.Members = append(readings.Members, member)
 	}
-	return &members, nil
+	return readings, nil
+}
+
+func (m *member) heardWithin(age time.Duration, now time.Time) bool {
+	return m.heard != nil && now.Sub(m.heard.At()) < age
+}
+
+// awaitAny returns when one of some servers has just been heard or is no member, when any member has come back, or after wire.ReadingsWait.
+// So a writer's shares for an owner that is away wait at the writer, and cost few calls.
+func (r *Relay) awaitAny(ctx context.Context, addrs []string) {
+	ctx, cancel := context.WithTimeout(ctx, wire.ReadingsWait)
+	defer cancel()
+	for {
+		r.mu.Lock()
+		r.cut()
+		now, silent := time.Now(), 0
+		for _, m := range r.group.members {
+			if slices.Contains(addrs, m.addr) && !m.heardWithin(askEvery, now) {
+				silent++
+				r.askIfDue(m, now)
+			}
+		}
+		revived, regrouped := r.revived, r.group.stale
+		r.mu.Unlock()
+		if silent < len(addrs) {
+			return
+		}
+		select {
+		case <-time.After(askEvery / 2):
+			continue
+		case <-revived:
+		case <-regrouped:
+		case <-ctx.Done():
+		}
+		return
+	}
 }
 
 // askMembers asks those that have no recent reading. It returns the questions that are worth waiting for.
@@ -123,32 +182,38 @@ func (r *Relay) askMembers() (hopeful []chan struct{}) {
 	r.cut()
 	now := time.Now()
 	for _, m := range r.group.members {
-		if m.heard != nil && now.Sub(m.heard.At()) < readingLife/2 {
+		if m.heardWithin(readingLife/2, now) {
 			continue
 		}
-		if m.asking == nil && now.Sub(m.askedAt) >= askEvery {
-			m.asking, m.askedAt = make(chan struct{}), now
-			go r.ask(m)
-		}
-		if m.asking != nil && !m.failed && now.Sub(m.askedAt) < askWaitLimit {
+		if r.askIfDue(m, now); m.asking != nil && !m.failed && now.Sub(m.askedAt) < askWaitLimit {
 			hopeful = append(hopeful, m.asking)
 		}
 	}
 	return hopeful
 }
 
+// askIfDue needs r.mu.
+func (r *Relay) askIfDue(m *member, now time.Time) {
+	if m.asking == nil && now.Sub(m.askedAt) >= askEvery {
+		m.asking, m.askedAt = make(chan struct{}), now
+		go r.ask(m)
+	}
+}
+
 // ask takes no reading from a member that is so slow that shares would run out on their way to it.
 func (r *Relay) ask(m *member) {
 	ctx, cancel := context.WithTimeout(r.ctx, askTimeout)
 	defer cancel()
-	var reading late.ClockSample
 	began := time.Now()
-	if receipt, err := Deliver.Call(ctx, r.Pool, m.addr, &wire.SharedWrite{}); err == nil && time.Since(began) < late.RelayWindow {
-		reading = receipt.Reading
+	receipt, err := Deliver.Call(ctx, r.Pool, m.addr, &wire.SharedWrite{NextMove: m.nextMove.Load()})
+	if err != nil || time.Since(began) >= late.RelayWindow {
+		receipt = new(Receipt)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.group.hear(m, reading)
+	if !errs.Is(err, errs.Busy) {
+		r.hear(m, receipt)
+	}
 	close(m.asking)
 	m.asking = nil
 }

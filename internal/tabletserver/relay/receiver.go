@@ -3,69 +3,53 @@ package relay
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
+	"github.com/terntables/tern/internal/rpc/late/once"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/internal/storage/wal"
 )
 
-// A Receiver remembers the shares of the last keptFor, but no more than maxKept. A writer asks within a second, unless it has been paused.
-const keptFor, maxKept = 10 * time.Second, 1 << 17
-
 // distrustFor keeps a relay that cannot reach the storage nodes from delaying more than a few beats in a hundred.
 const distrustFor = time.Second
 
-// Apply writes those shares of a delivery whose terms hold, and returns once they are durable. It lists the others, in ascending order.
-// It must refuse a share that lasts beyond latest. It calls carry if the relay is to carry their record.
-type Apply func(ctx context.Context, delivery *wire.SharedWrite, latest time.Duration, carry func(*wal.Carriage)) (refused []int, _ wire.LogMark, _ error)
+// Apply writes the chosen shares of a delivery, and returns once they are durable. It lists those of them that it has refused, in ascending order.
+// It calls carry if the relay is to carry their record.
+type Apply func(ctx context.Context, delivery *wire.SharedWrite, chosen []bool, carry func(*wal.Carriage)) ([]wire.ShareFailure, wire.LogMark, error)
 
 // Receiver is the owner's end.
 type Receiver struct {
-	guard *late.Guard
-	apply Apply
-	rows  atomic.Int64
+	Guard    *late.Guard
+	Names    *once.Memory
+	Arrivals *MoveLog
+	Apply    Apply
+
+	rows atomic.Int64
 	// distrustUntil is the Elapsed until which no relay gets a record to carry, because one has failed to.
 	distrustUntil atomic.Int64
-
-	mu     sync.Mutex // Guards the fields below.
-	recent []*arrival // Oldest first.
-	kept   int        // Their shares.
-	// forgotten is no sooner than the Until of any share that may have been applied, and is not in recent.
-	forgotten time.Duration
 }
 
-// arrival is a delivery that has come.
-type arrival struct {
-	came    time.Duration
-	ids     []uint64 // Of its shares.
-	done    chan struct{}
-	receipt Receipt // Set when it is done.
-}
-
-// latest bounds the Until of the shares that are applied, and so how long an arrival casts doubt once it has been forgotten.
-func (a *arrival) latest() time.Duration { return a.came + 2*late.RelayWindow }
-
-// NewReceiver answers the relays' deliveries, and the writers' questions about them.
-func NewReceiver(calls *rpc.Server, guard *late.Guard, apply Apply) *Receiver {
-	r := &Receiver{guard: guard, apply: apply}
+// Handle answers the relays' deliveries.
+func (r *Receiver) Handle(calls *rpc.Server) {
 	carryingDeliver.Handle(calls, func(ctx context.Context, request *wire.SharedWrite, relay *rpc.Peer) error {
-		receipt, err := r.receive(ctx, request, relay)
-		if err == nil {
-			relay.SendLast(codec.Marshal(receipt))
+		request.Carries = request.Carries && r.Guard.Elapsed() >= time.Duration(r.distrustUntil.Load())
+		outcomes, err := r.receive(ctx, request, func(c *wal.Carriage) { c.End(r.entrust(&c.Parcel, relay)) })
+		if err != nil {
+			return err
 		}
-		return err
+		outcomes.Moves, outcomes.NextMove = r.Arrivals.since(request.NextMove, 0)
+		relay.SendLast(codec.Marshal(&Receipt{ShareOutcomes: *outcomes, Reading: r.Guard.Read()}))
+		return nil
 	})
 	calls.ForClients(string(Deliver))
-	wire.AskOutcome.Handle(calls, r.outcome)
-	return r
 }
 
 // Measure reports the receiver's metrics.
@@ -73,30 +57,83 @@ func (r *Receiver) Measure(report metrics.Report) {
 	report("tern_server_relayed_rows_total", "Rows that came through a relay, and were applied here.", float64(r.rows.Load()))
 }
 
-// receive fails if the outcome of the shares is unknown, and is then counted as a direct write would be.
-func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, relay *rpc.Peer) (*Receipt, error) {
-	if len(request.Shares) == 0 {
-		return &Receipt{Reading: r.guard.Read()}, nil
+var (
+	errLastsTooLong = errs.New(errs.Invalid, "the terms of a share last too long")
+	errNoShare      = errs.New(errs.Unknown, "the share has the name of a write of another kind")
+)
+
+// receive applies the shares that come for the first time, and recalls what became of the others.
+// It fails if the outcome of the first is unknown, and is then counted as a direct write would be.
+func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, carry func(*wal.Carriage)) (*wire.ShareOutcomes, error) {
+	outcomes := &wire.ShareOutcomes{Logged: make(wire.LogMarks, len(request.Shares))}
+	first, now := make([]bool, len(request.Shares)), r.Guard.Read()
+	var repeated []int
+	for i := range request.Shares {
+		share := &request.Shares[i]
+		var declined error = errLastsTooLong
+		if share.Name.Until <= now.Elapsed+2*late.RelayWindow || share.BootID != now.BootID {
+			first[i], declined = r.Names.Claim(ctx, share.BootID, share.Name)
+		}
+		if declined != nil {
+			outcomes.Fail(i, declined)
+		} else if !first[i] {
+			repeated = append(repeated, i)
+		}
 	}
-	a := r.remember(request.Shares) // Before any terms are checked: see outcome.
-	defer close(a.done)
-	request.Carries = request.Carries && a.came >= time.Duration(r.distrustUntil.Load())
-	carry := func(c *wal.Carriage) { c.End(r.entrust(&c.Parcel, relay)) }
-	var err error
-	if a.receipt.Refused, a.receipt.Logged, err = r.apply(ctx, request, a.latest(), carry); err != nil {
-		if a.receipt = receiptOf(err, len(request.Shares)); !errs.KindOf(err).Refused() {
+	if slices.Contains(first, true) {
+		if err := r.apply(ctx, request, first, carry, outcomes); err != nil {
 			return nil, err
 		}
 	}
+	if len(repeated) > 0 { // Only now, or two deliveries could wait for each other.
+		r.recall(ctx, request.Shares, repeated, outcomes)
+	}
+	slices.SortFunc(outcomes.Failures, func(a, b wire.ShareFailure) int { return a.Share - b.Share })
+	for i := range outcomes.Failures {
+		outcomes.Failures[i].AssignmentEpoch = r.Guard.Read().AssignmentEpoch
+	}
+	return outcomes, nil
+}
+
+// apply settles the names that have been claimed.
+func (r *Receiver) apply(ctx context.Context, request *wire.SharedWrite, first []bool, carry func(*wal.Carriage), outcomes *wire.ShareOutcomes) error {
+	refused, logged, err := r.Apply(ctx, request, first, carry)
 	rows := 0
 	for i := range request.Shares {
-		if a.receipt.outcome(i).Logged.Position != 0 {
-			rows += request.Shares[i].Entries
+		switch name := request.Shares[i].Name; {
+		case !first[i]:
+		case err != nil:
+			outcomes.Fail(i, r.Names.Settle(name, wire.Done{}, err))
+		case len(refused) > 0 && refused[0].Share == i:
+			refused[0].Error = errs.From(r.Names.Settle(name, wire.Done{}, refused[0].Error))
+			outcomes.Failures, refused = append(outcomes.Failures, refused[0]), refused[1:]
+		default:
+			_ = r.Names.Settle(name, wire.Done{Logged: logged}, nil) // It returns only the error that it is given.
+			outcomes.Logged[i], rows = logged, rows+request.Shares[i].Entries
 		}
 	}
 	r.rows.Add(int64(rows))
-	a.receipt.Reading = r.guard.Read()
-	return &a.receipt, nil
+	if errs.KindOf(err).Refused() {
+		return nil
+	}
+	return err
+}
+
+// recall does not wait long for an earlier copy that is still at work, since the other shares' answers wait too.
+func (r *Receiver) recall(ctx context.Context, shares wire.Shares, repeated []int, outcomes *wire.ShareOutcomes) {
+	admit.Of(ctx).Pause()
+	ctx, cancel := context.WithTimeout(ctx, wire.RelayPulse)
+	defer cancel()
+	for _, i := range repeated {
+		switch done, err := r.Names.Await(ctx, shares[i].Name); {
+		case err != nil:
+			outcomes.Fail(i, err)
+		case done.Reply != nil || done.Logged.Position == 0:
+			outcomes.Fail(i, errNoShare)
+		default:
+			outcomes.Logged[i] = done.Logged
+		}
+	}
 }
 
 // entrust gives the relay a parcel, and returns what it has heard from the holders in time.
@@ -110,43 +147,7 @@ func (r *Receiver) entrust(p *storerpc.Parcel, relay *rpc.Peer) (acknowledged []
 		acknowledged = nil
 	}
 	if lacksQuorum(p, acknowledged, 1) { // A node that has only declined the parcel still says what it has.
-		r.distrustUntil.Store(int64(r.guard.Elapsed() + distrustFor))
+		r.distrustUntil.Store(int64(r.Guard.Elapsed() + distrustFor))
 	}
 	return acknowledged
-}
-
-func (r *Receiver) remember(shares wire.Shares) *arrival {
-	a := &arrival{came: r.guard.Elapsed(), ids: make([]uint64, len(shares)), done: make(chan struct{})}
-	for i := range shares {
-		a.ids[i] = shares[i].Name.ID
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.recent, r.kept = append(r.recent, a), r.kept+len(a.ids)
-	for old := r.recent[0]; r.kept > maxKept || a.came-old.came > keptFor; old = r.recent[0] {
-		r.forgotten, r.kept = max(r.forgotten, old.latest()), r.kept-len(old.ids)
-		r.recent[0], r.recent = nil, r.recent[1:]
-	}
-	return a
-}
-
-// outcome cancels the share before it looks for it. So one that it does not find will fail its terms whenever it comes.
-func (r *Receiver) outcome(ctx context.Context, request *wire.OutcomeRequest) (*wire.ShareOutcome, error) {
-	if err := r.guard.Cancel(ctx, request.BootID, request.Share); err != nil {
-		return nil, err
-	}
-	r.mu.Lock()
-	recent, forgotten := slices.Clone(r.recent), r.forgotten
-	r.mu.Unlock()
-	for _, a := range slices.Backward(recent) {
-		if i := slices.Index(a.ids, request.Share.ID); i >= 0 {
-			select {
-			case <-a.done:
-				return new(a.receipt.outcome(i)), nil
-			case <-ctx.Done():
-				return nil, errs.New(errs.Unknown, "the write may or may not have been stored: %w", ctx.Err())
-			}
-		}
-	}
-	return &wire.ShareOutcome{Refused: request.Share.Until > forgotten}, nil
 }

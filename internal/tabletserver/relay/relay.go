@@ -1,18 +1,20 @@
 // Package relay merges the small shares of many writers' batches, so that each server of a group gets one call a beat.
 //
-// Every table server has both ends. A Relay passes shares on to their owners, once, and keeps nothing. A Receiver applies them,
-// and remembers for a while what became of each, so that a writer whose relay has failed can ask.
+// Every table server has both ends. A Relay passes shares on to their owners, once, and keeps nothing. A Receiver applies each
+// at most once, so a writer that has no answer sends the same share through another relay.
 package relay
 
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
+	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/quota"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/block"
@@ -22,15 +24,6 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/wal"
 )
-
-// beatEvery is the time between a busy relay's calls to one owner. The cost of a group is nearly inverse to it, and a batch may take 50 ms.
-const beatEvery = 20 * time.Millisecond
-
-// manyWrites is enough in a beat that chance seldom halves them.
-const manyWrites = 12
-
-// returnWithin is how soon after their answers writers must all be back to count as waiting for nothing else.
-const returnWithin = beatEvery / 4
 
 // maxHeldBytes bounds the decoded cells of the writes that a relay has yet to answer, each counted with cellOverheadBytes.
 // That is a million rows a second for as long as it waits for a slow owner.
@@ -46,6 +39,8 @@ type Config struct {
 	Unfit func() bool
 	// Quotas has the accounts of the writers' tokens, which the owners never see.
 	Quotas *quota.Ledger
+	// Own takes the shares that a writer sends to their owner itself.
+	Own *Receiver
 }
 
 // Relay is the end that writers call. It has no goroutine or timer while none does.
@@ -53,67 +48,103 @@ type Relay struct {
 	Config
 	ctx context.Context
 
-	mu          sync.Mutex // Guards the fields below, the members, and the deliveries that have not been sent.
-	group       group
-	next        *beat     // Nil unless some write waits for it.
-	sentAt      time.Time // Of the last beat.
-	lastWrites  int       // In that beat.
-	usualWrites float64   // A moving average of that.
-	unanswered  int       // Beats that have been sent, and are not over.
-	answeredAt  time.Time // When one was last over.
+	mu    sync.Mutex // Guards the fields below, the members, and the deliveries that have not been sent.
+	group group
+	beats schedule
+	// revived is closed, and replaced, when a member that had failed a call has answered one.
+	revived chan struct{}
 
+	moves     MoveLog
 	copyTimes wal.CopyTimes
 	held      atomic.Int64 // See maxHeldBytes.
 
-	beats, rows, refused, unknown, carried atomic.Int64
-}
-
-// beat is the deliveries that are sent together.
-type beat struct {
-	deliveries []*delivery
-	writes     int
-	timer      *time.Timer   // Sends it.
-	pause      time.Duration // The interval by which the timer is set.
-	afterLast  bool          // Its first write came when all earlier beats were over.
-	tables     map[ids.Table]*tableBeat
-	left       int // Deliveries that have yet to be answered, or to have had their time.
-}
-
-// tableBeat is one table's part of a beat. Its writers wait for no other table's deliveries, which may be bulk work.
-type tableBeat struct {
-	left int           // As in beat.
-	over chan struct{} // Closed when the beat has been sent, and none is left.
+	counts struct{ beats, rows, refused, unknown, carried atomic.Int64 }
 }
 
 // NewRelay answers the writers' calls until ctx ends.
 func NewRelay(ctx context.Context, calls *rpc.Server, c Config) *Relay {
-	r := &Relay{Config: c, ctx: ctx}
+	r := &Relay{Config: c, ctx: ctx, revived: make(chan struct{})}
 	wire.RelayGroups.Handle(calls, r.groups)
-	wire.RelayReadings.Handle(calls, r.readings)
-	wire.RelayWrite.Handle(calls, r.write)
-	wire.RelayOutcomes.Handle(calls, r.outcomes)
+	wire.RelayReadings.HandleWithPeer(calls, r.readings)
+	wire.RelayWrite.HandleWithPeer(calls, r.write)
 	return r
 }
 
 // Measure reports the relay's metrics.
 func (r *Relay) Measure(report metrics.Report) {
-	report("tern_relay_beats_total", "Times that the server has passed writes on to its group.", float64(r.beats.Load()))
-	report("tern_relay_carried_records_total", "Log records that the server has taken to the storage nodes for its group.", float64(r.carried.Load()))
-	report("tern_relay_rows_total", "Rows that the server has passed on, and that their owners applied.", float64(r.rows.Load()))
-	report("tern_relay_refused_rows_total", "Rows that the server has handed back, for their writers to send directly.", float64(r.refused.Load()))
-	report("tern_relay_unanswered_rows_total", "Rows that the server has passed on, and left their writers to ask about.", float64(r.unknown.Load()))
+	report("tern_relay_beats_total", "Times that the server has passed writes on to its group.", float64(r.counts.beats.Load()))
+	report("tern_relay_carried_records_total", "Log records that the server has taken to the storage nodes for its group.", float64(r.counts.carried.Load()))
+	report("tern_relay_rows_total", "Rows that the server has passed on, and that their owners applied.", float64(r.counts.rows.Load()))
+	report("tern_relay_refused_rows_total", "Rows that the server has handed back, refused by their owners or not sent to them.", float64(r.counts.refused.Load()))
+	report("tern_relay_unanswered_rows_total", "Rows that the server has passed on, and had no answer for.", float64(r.counts.unknown.Load()))
 }
 
-var errUnfit = errs.New(errs.NotServing, "this server relays no writes, because it is stopping or has lost its lease")
+var (
+	errUnfit     = errs.New(errs.NotServing, "this server relays no writes, because it is stopping or has lost its lease")
+	errFull      = errs.New(errs.Busy, "the relay has no room for more writes")
+	errUnreached = errs.New(errs.Unreachable, "not sent, because the rows' server does not answer its relay")
+)
 
-// seat is where a share is in a delivery. That is nil if the relay has refused it.
+// seat is where a share is in a delivery, or why the relay has declined it.
 type seat struct {
 	delivery *delivery
 	index    int
+	declined error
 }
 
-func (r *Relay) write(ctx context.Context, request *wire.SharedWrite) (*wire.ShareOutcomes, error) {
-	if r.Unfit() {
+func (s seat) pending() bool { return s.delivery != nil && !s.delivery.ended.Load() }
+
+// outcomesOf returns what is known so far, and whether that is all.
+func outcomesOf(seats []seat) (_ *wire.ShareOutcomes, all bool) {
+	outcomes, all := &wire.ShareOutcomes{Logged: make(wire.LogMarks, len(seats))}, true
+	for i, s := range seats {
+		switch {
+		case s.declined != nil:
+			outcomes.Fail(i, s.declined)
+		case s.pending():
+			all = false
+		default:
+			receipt := s.delivery.receipt
+			outcomes.Logged[i] = receipt.Logged[s.index]
+			if at, found := slices.BinarySearchFunc(receipt.Failures, s.index, func(f wire.ShareFailure, share int) int { return f.Share - share }); found {
+				failure := receipt.Failures[at]
+				failure.Share = i
+				outcomes.Failures = append(outcomes.Failures, failure)
+			}
+		}
+	}
+	return outcomes, all
+}
+
+// answer returns the outcomes of all the seats. While some are pending it tells the writer of the others, at growing intervals.
+func (r *Relay) answer(request *wire.SharedWrite, seats []seat, writer *rpc.Peer) *wire.ShareOutcomes {
+	for pause, nextMove := beatEvery, request.NextMove; ; pause = min(2*pause, wire.RelayPulse) {
+		outcomes, all := outcomesOf(seats)
+		outcomes.Moves, nextMove = r.moves.since(nextMove, request.Table)
+		if outcomes.NextMove = nextMove; all {
+			return outcomes
+		}
+		_ = writer.Send(codec.Marshal(outcomes)) // The last answer repeats the outcomes.
+		awaitSeats(seats, pause)
+	}
+}
+
+func awaitSeats(seats []seat, longest time.Duration) {
+	limit := time.NewTimer(longest)
+	defer limit.Stop()
+	for _, s := range seats {
+		if s.pending() {
+			select {
+			case <-s.delivery.done:
+			case <-limit.C:
+				return
+			}
+		}
+	}
+}
+
+func (r *Relay) write(ctx context.Context, request *wire.SharedWrite, writer *rpc.Peer) (*wire.ShareOutcomes, error) {
+	if r.Unfit() && !request.Own {
 		return nil, errUnfit
 	}
 	cells := blocks.Get().(*block.Block)
@@ -123,13 +154,13 @@ func (r *Relay) write(ctx context.Context, request *wire.SharedWrite) (*wire.Sha
 	weight := int64(cells.Size() + cells.Len()*cellOverheadBytes)
 	defer r.held.Add(-weight)
 	if r.held.Add(weight) > maxHeldBytes {
-		return nil, errs.New(errs.Busy, "the relay has no room for more writes")
+		return nil, errFull
 	}
 	if err := cells.Load(); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed write: %w", err)
 	}
 	account := r.Quotas.Account(ctx)
-	paid, err := account.Admit(ctx, cmp.Or(len(request.Entries), cells.Len()), cells.Size(), 0)
+	paid, err := account.Admit(cmp.Or(len(request.Entries), cells.Len()), cells.Size())
 	if err != nil {
 		return nil, err
 	}
@@ -137,59 +168,61 @@ func (r *Relay) write(ctx context.Context, request *wire.SharedWrite) (*wire.Sha
 	if account.Limited() {
 		entryBytes = quota.EntryBytes(cells, request.Entries)
 	}
-	seats, over := r.board(request, cells)
+	if request.Own {
+		request.Carries = false
+		return r.Own.receive(ctx, request, nil)
+	}
+	seats, over := r.board(request, flow{request.Table, admit.Of(ctx).InBackground()}, cells)
 	cells.Reset()
 	blocks.Put(cells)
+	admit.Of(ctx).Pause()
 	<-over
+	outcomes := r.answer(request, seats, writer)
 
-	outcomes := make(wire.ShareOutcomes, len(seats))
-	var applied, refused, unknown int
-	for i, s := range seats {
-		switch outcomes[i] = s.delivery.outcome(s.index); {
-		case outcomes[i].Refused:
-			refused += request.Shares[i].Entries
-		case outcomes[i].Known():
-			applied += request.Shares[i].Entries
-		default:
-			unknown += request.Shares[i].Entries
-		}
+	refused := r.count(request.Shares, outcomes.Failures)
+	if account.Limited() && len(refused) > 0 {
+		paid.Settle(notRefused(entryBytes, request.Shares, refused))
 	}
-	if account.Limited() && refused > 0 {
-		paid.Settle(applied+unknown, bytesNotRefused(entryBytes, request.Shares, outcomes))
-	}
-	r.rows.Add(int64(applied))
-	r.refused.Add(int64(refused))
-	r.unknown.Add(int64(unknown))
-	return &outcomes, nil
+	return outcomes, nil
 }
 
-func bytesNotRefused(entryBytes []int, shares wire.Shares, outcomes wire.ShareOutcomes) (total int) {
+// count adds a write to the metrics, and returns the shares that have been handed back.
+func (r *Relay) count(shares wire.Shares, failures []wire.ShareFailure) (refused []int) {
+	applied := 0
+	for i := range shares {
+		applied += shares[i].Entries
+	}
+	for _, f := range failures {
+		rows := shares[f.Share].Entries
+		if applied -= rows; f.Error != nil && f.Error.Kind.Refused() {
+			refused = append(refused, f.Share)
+			r.counts.refused.Add(int64(rows))
+		} else {
+			r.counts.unknown.Add(int64(rows))
+		}
+	}
+	r.counts.rows.Add(int64(applied))
+	return refused
+}
+
+func notRefused(entryBytes []int, shares wire.Shares, refused []int) (rows, bytes int) {
 	for i, share := range shares {
-		for _, bytes := range entryBytes[:share.Entries] {
-			if !outcomes[i].Refused {
-				total += bytes
-			}
+		if _, found := slices.BinarySearch(refused, i); !found {
+			rows, bytes = rows+share.Entries, bytes+sum(entryBytes[:share.Entries])
 		}
 		entryBytes = entryBytes[share.Entries:]
 	}
-	return total
+	return rows, bytes
 }
 
 var blocks = sync.Pool{New: func() any { return new(block.Block) }}
 
-// board copies each share into its owner's delivery of the next beat. The seats have their outcomes once over is closed.
-func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) (seats []seat, over <-chan struct{}) {
+// board copies each share into its owner's next delivery. Most seats have their outcomes once over is closed.
+func (r *Relay) board(request *wire.SharedWrite, f flow, cells *block.Block) (seats []seat, over <-chan struct{}) {
 	seats = make([]seat, len(request.Shares))
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.next == nil {
-		r.next = &beat{tables: map[ids.Table]*tableBeat{}, afterLast: r.unanswered == 0}
-	}
-	b := r.next
-	if b.writes++; b.tables[request.Table] == nil {
-		b.tables[request.Table] = &tableBeat{over: make(chan struct{})}
-	}
 	span, sizes := block.Span{Block: cells}, request.Entries
 	for i, share := range request.Shares {
 		var own []int
@@ -198,12 +231,13 @@ func (r *Relay) board(request *wire.SharedWrite, cells *block.Block) (seats []se
 			own, sizes = sizes[:share.Entries], sizes[share.Entries:]
 			span.To = span.From + sum(own)
 		}
-		if d := r.deliveryTo(b, share.BootID, request.Table); d != nil && d.add(share, request.Sum(i), span, own) {
-			seats[i] = seat{d, len(d.shares) - 1}
+		d, err := r.deliveryTo(share.BootID, f, span)
+		if seats[i].declined = err; err == nil {
+			seats[i].delivery, seats[i].index = d, d.add(share, request.Sum(i), span, own)
 		}
 	}
-	r.schedule(b)
-	return seats, b.tables[request.Table].over
+	r.beats.writes++
+	return seats, r.wantBeat()
 }
 
 // open opens the request's cells, and checks that its entries and shares cover them exactly.
@@ -238,102 +272,4 @@ func sum(numbers []int) (total int) {
 		total += n
 	}
 	return total
-}
-
-// schedule sees that the next beat is sent when it is due, which may be sooner for the write that has just joined it. It needs r.mu.
-func (r *Relay) schedule(b *beat) {
-	pause := beatEvery
-	switch {
-	case b.afterLast && b.writes >= r.lastWrites && (r.lastWrites == 1 || time.Since(r.answeredAt) < returnWithin):
-		pause = 0 // The last beat's writers send batch after batch, and have nobody else to wait for.
-	case r.usualWrites >= manyWrites && 2*float64(r.lastWrites) < r.usualWrites:
-		pause = beatEvery / 2 // Most writers have just missed a beat, waiting for the one before.
-	}
-	// Beats that overlap cost as much as any, and would make a busy group slower still.
-	pause = max(pause, time.Duration(min(r.unanswered, 2))*beatEvery)
-	if b.timer == nil || pause < b.pause && b.timer.Stop() {
-		b.pause, b.timer = pause, time.AfterFunc(time.Until(r.dueAt(pause)), r.sendBeat)
-	}
-}
-
-// dueAt returns the first time after the last beat that is a multiple of pause, by the time of day and the group's phase.
-// It keeps the monotonic reading, so no step of the clock makes a wait longer.
-func (r *Relay) dueAt(pause time.Duration) time.Time {
-	shifted := r.sentAt.Add(-time.Duration(r.group.phase * float64(pause)))
-	return r.sentAt.Add(pause - shifted.Sub(shifted.Truncate(pause)))
-}
-
-// deliveryTo returns the beat's delivery for a table of the member that has a life, or nil if there can be none. It needs r.mu.
-func (r *Relay) deliveryTo(b *beat, life uint64, table ids.Table) *delivery {
-	m := r.group.byLife[life]
-	if m == nil {
-		return nil
-	}
-	for _, d := range m.boarding {
-		if d.table == table {
-			return d
-		}
-	}
-	if m.deliveries >= maxDeliveries {
-		return nil
-	}
-	d := newDelivery(m, table)
-	m.deliveries++
-	b.left++
-	b.tables[table].left++
-	m.boarding, b.deliveries = append(m.boarding, d), append(b.deliveries, d)
-	return d
-}
-
-// sendBeat sends the deliveries of the next beat, and ends it.
-func (r *Relay) sendBeat() {
-	r.mu.Lock()
-	b := r.next
-	r.next, r.sentAt, r.lastWrites = nil, time.Now(), b.writes
-	r.usualWrites += (float64(b.writes) - r.usualWrites) / 8
-	r.unanswered++
-	for _, d := range b.deliveries {
-		d.to.boarding = nil
-	}
-	r.answerWriters(b)
-	r.mu.Unlock()
-	r.beats.Add(1)
-
-	// The calls have no deadline, which would keep an owner from seeing its write through.
-	ctx, cancel := context.WithCancel(r.ctx)
-	defer cancel()
-	defer time.AfterFunc(wire.RelayTimeout-beatEvery, cancel).Stop()
-	var calls sync.WaitGroup
-	c := &carrier{relay: r, expected: len(b.deliveries)}
-	for _, d := range b.deliveries {
-		calls.Go(func() {
-			r.deliver(ctx, d, c)
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			d.to.deliveries--
-			d.to.lastShares = len(d.shares)
-			r.group.hear(d.to, d.receipt.Reading)
-			b.left--
-			b.tables[d.table].left--
-			r.answerWriters(b)
-		})
-	}
-	calls.Wait()
-}
-
-// answerWriters ends a beat that has been sent for each table that has no delivery left. It needs r.mu.
-func (r *Relay) answerWriters(b *beat) {
-	for table, its := range b.tables {
-		if its.left == 0 {
-			close(its.over)
-			delete(b.tables, table)
-		}
-	}
-	if b.left > 0 {
-		return
-	}
-	r.unanswered--
-	if r.answeredAt = time.Now(); r.next != nil {
-		r.schedule(r.next)
-	}
 }

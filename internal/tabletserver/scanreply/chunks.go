@@ -15,14 +15,16 @@ const (
 	// the caller decodes one while we make the next, and a chunk stays within the
 	// receive buffer that a connection reuses.
 	chunkBytes = 512 << 10
+	// laterChunkBytes takes its place once the caller has something to work on, if the blocks are compressed to under ScratchBytes.
+	laterChunkBytes = 4 * chunkBytes
 	// partBytes is about what a part takes in memory, without its block.
 	partBytes = 40
 	// gatherBytes is the size of the blocks made here, before compression.
 	gatherBytes = 128 << 10
 	// rawBytes is the size under which compressing saves less than it costs.
 	rawBytes = 4 << 10
-	// lightBytes of an answer's gathered cells are hardly compressed. That would take longer than sending them does.
-	lightBytes = 192 << 10
+	// An answer's gathered cells are hardly compressed until they have taken lightBytes so. That would take longer than sending them does.
+	lightBytes = 96 << 10
 	// keptBytes is the size over which buffers are not worth pooling.
 	keptBytes = 4 << 20
 )
@@ -33,8 +35,9 @@ type chunkWriter struct {
 	send    func(*wire.Chunk) error
 	scratch []byte // Holds copies of blocks for the chunk that is being made.
 	bytes   int    // Of all the parts so far.
-	sealed  int    // Of the gathered cells so far.
+	sealed  int    // Of the gathered cells so far, encoded.
 	unsent  int    // Of those in parts, decoded or encoded, whichever is more.
+	sent    int    // Those of bytes that are in earlier chunks.
 
 	passed int            // How many stored blocks have been sent.
 	kept   wire.Kept[int] // The numbers of those that the caller has.
@@ -50,6 +53,7 @@ func (w *chunkWriter) start(request *wire.ReadRequest, scratch []byte, send func
 	w.request, w.scratch, w.send = request, scratch[:0], send
 	clear(w.parts)
 	w.bytes, w.sealed, w.unsent, w.passed, w.kept, w.parts = 0, 0, 0, 0, w.kept[:0], w.parts[:0]
+	w.sent = 0
 	w.gathered.Reset()
 }
 
@@ -120,12 +124,13 @@ func (w *chunkWriter) seal() error {
 	}
 	defer w.gathered.Reset()
 	effort := block.Fast
-	if w.sealed += w.gathered.Size(); w.gathered.Size() < rawBytes {
+	if w.gathered.Size() < rawBytes {
 		effort = block.Raw
-	} else if w.sealed <= lightBytes {
+	} else if w.sealed < lightBytes {
 		effort = block.Light
 	}
 	w.encoded = w.gathered.EncodeUpTo(w.encoded[:0], effort, block.Newest)
+	w.sealed += len(w.encoded)
 	return w.addPart(wire.Part{Block: w.copyOf(w.encoded), To: w.gathered.Len()}, w.gathered.Size())
 }
 
@@ -133,12 +138,13 @@ func (w *chunkWriter) seal() error {
 func (w *chunkWriter) addPart(part wire.Part, size int) error {
 	w.parts = append(w.parts, part)
 	w.bytes += len(part.Block) + partBytes
-	if w.unsent += max(size, len(part.Block)) + partBytes; w.unsent < chunkBytes {
+	if w.unsent += max(size, len(part.Block)) + partBytes; w.unsent < chunkBytes ||
+		w.sent > 0 && w.unsent < laterChunkBytes && w.bytes-w.sent < ScratchBytes {
 		return nil
 	}
 	err := w.send(&wire.Chunk{Parts: w.parts})
 	clear(w.parts)
-	w.parts, w.scratch, w.unsent = w.parts[:0], w.scratch[:0], 0
+	w.parts, w.scratch, w.unsent, w.sent = w.parts[:0], w.scratch[:0], 0, w.bytes
 	return err
 }
 

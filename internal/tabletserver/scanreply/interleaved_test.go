@@ -80,7 +80,7 @@ func (b *borrower) Next() (block.Span, error) {
 	}
 	if b.last = s.Block; b.copies[s.Block] == nil {
 		b.copies[s.Block] = new(block.Block)
-		err = errors.Join(b.copies[s.Block].OpenBorrowed(bytes.Clone(s.Block.Encoded())), b.copies[s.Block].LoadRows())
+		err = errors.Join(b.copies[s.Block].OpenVerified(bytes.Clone(s.Block.Encoded()), true), b.copies[s.Block].LoadRows())
 	}
 	s.Block = b.copies[s.Block]
 	return s, err

@@ -10,6 +10,7 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/cluster/offsite"
+	"github.com/terntables/tern/internal/cluster/replay"
 	"github.com/terntables/tern/internal/storage/wal"
 )
 
@@ -33,6 +34,7 @@ type logShipper struct {
 	writer    ids.Incarnation
 	log       *wal.Writer
 	scheduler *workclass.Scheduler
+	hidden    func(ids.Table) bool
 
 	turn   *semaphore.Weighted // Of one, held for a chunk. It guards cursor.
 	cursor wal.Cursor          // At the end of shipped.
@@ -42,8 +44,8 @@ type logShipper struct {
 	broken  bool // The bucket has lost one of the chunks, so the next upload begins again with all that is left of the log.
 }
 
-func newLogShipper(folder offsite.Folder, writer ids.Incarnation, log *wal.Writer, scheduler *workclass.Scheduler) *logShipper {
-	return &logShipper{folder: folder, writer: writer, log: log, scheduler: scheduler, turn: semaphore.NewWeighted(1)}
+func newLogShipper(folder offsite.Folder, writer ids.Incarnation, log *wal.Writer, scheduler *workclass.Scheduler, hidden func(ids.Table) bool) *logShipper {
+	return &logShipper{folder: folder, writer: writer, log: log, scheduler: scheduler, hidden: hidden, turn: semaphore.NewWeighted(1)}
 }
 
 func (l *logShipper) current() shippedLog {
@@ -123,6 +125,9 @@ func (l *logShipper) shipChunk(ctx context.Context, due func(after ids.Position,
 	}
 	w, task := offsite.NewChunkWriter(l.writer, from.After), l.scheduler.Begin(ctx)
 	end, err := l.log.Follow(ctx, from, func(record []byte) bool {
+		if parsed, err := replay.Parse(record); err == nil && l.hidden(parsed.Table) {
+			record = replay.Filler() // It keeps the place.
+		}
 		w.Add(record)
 		task.Yield()
 		return w.Bytes < chunkBytes

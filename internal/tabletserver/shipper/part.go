@@ -72,6 +72,7 @@ func (s *session) shipPart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	state.Tablets = slices.DeleteFunc(state.Tablets, func(t tabletgroup.ServedTablet) bool { return s.hidden(t.Row.Table) })
 	due := slices.DeleteFunc(slices.Clone(state.Tablets), func(t tabletgroup.ServedTablet) bool { return s.round.covered[idOf(t.Row)] })
 	awaitFiles := s.hurryFiles(ctx, due)
 	log, err := s.log.shipThrough(ctx, s.ctx, state.Through)

@@ -6,6 +6,7 @@ package shipper
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/internal/cluster/offsite"
+	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
@@ -28,17 +30,18 @@ const (
 
 // Shipper is safe for concurrent use. It does nothing until its first order.
 type Shipper struct {
-	ctx   context.Context // Ends with the incarnation.
-	group *tabletgroup.Group
-	files *files.Client
+	ctx    context.Context // Ends with the incarnation.
+	group  *tabletgroup.Group
+	files  *files.Client
+	hidden func(ids.Table) bool
 
 	turn    *semaphore.Weighted // Of one, held for an order. It guards session.
 	session *session
 }
 
-// New returns the shipper of a server's data.
-func New(ctx context.Context, group *tabletgroup.Group, fc *files.Client) *Shipper {
-	return &Shipper{ctx: ctx, group: group, files: fc, turn: semaphore.NewWeighted(1)}
+// New returns the shipper of a server's data. It leaves out the tables that are known to hold change streams, since no point has those.
+func New(ctx context.Context, group *tabletgroup.Group, fc *files.Client, hidden func(ids.Table) bool) *Shipper {
+	return &Shipper{ctx: ctx, group: group, files: fc, hidden: hidden, turn: semaphore.NewWeighted(1)}
 }
 
 // session is all that a server believes of one generation of a copy.
@@ -49,6 +52,7 @@ type session struct {
 	generation uint64
 
 	group   *tabletgroup.Group
+	hidden  func(ids.Table) bool
 	writer  ids.Incarnation
 	folder  offsite.Folder
 	files   *fileShipper
@@ -98,16 +102,18 @@ func (s *Shipper) Ship(ctx context.Context, request *control.ShipRequest) (*cont
 }
 
 func (s *Shipper) begin(folder offsite.Folder, generation uint64) *session {
-	n := &session{generation: generation, group: s.group, writer: s.group.Owner.Incarnation, folder: folder, packs: map[offsite.Object]pack{}}
+	n := &session{generation: generation, group: s.group, hidden: s.hidden, writer: s.group.Owner.Incarnation, folder: folder, packs: map[offsite.Object]pack{}}
 	n.ctx, n.end = context.WithCancel(s.ctx)
 	n.idleFrom.Store(new(time.Now()))
 	n.auditor = newAuditor(folder, s.files)
 	n.files = newFileShipper(folder, s.files, n.auditor, s.group.Scheduler)
-	n.log = newLogShipper(folder, n.writer, s.group.Log, s.group.Scheduler)
+	n.log = newLogShipper(folder, n.writer, s.group.Log, s.group.Scheduler, s.hidden)
 	go n.files.copyUrgent(n.ctx)
 	go n.auditor.keepLooking(n.ctx)
 	go n.auditor.keepScrubbing(n.ctx)
-	go n.repeat(n.files.routineDue, func() { n.files.copyRoutine(n.ctx, s.group.CommittedRows()) })
+	go n.repeat(n.files.routineDue, func() {
+		n.files.copyRoutine(n.ctx, slices.DeleteFunc(s.group.CommittedRows(), func(row *catalog.Row) bool { return s.hidden(row.Table) }))
+	})
 	go n.repeat(nil, func() { n.log.keepUp(n.ctx) })
 	return n
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/observe/top"
 )
 
 const (
@@ -16,8 +17,10 @@ const (
 	Period = 250 * time.Millisecond
 	// smoothing is the weight of the latest Period in a rate.
 	smoothing = 0.3
-	// ReadLoad is how many written cells a read is reckoned to cost.
-	ReadLoad = 20
+	// loadScale keeps the fractions of a load. Most tablets of a large server have one or two, and their sum decides moves.
+	loadScale = 1 << 10
+	// ReadLoad is what it costs to begin a read.
+	ReadLoad = top.ReadLoad
 
 	// After a split whose load has moved on, the next must wait: four times as long each time.
 	maxVainWait   = 15 * time.Minute
@@ -32,7 +35,7 @@ const (
 // Meter follows one tablet. The zero value is ready. One goroutine calls EndPeriod,
 // Watch and Rates, and any may call the rest.
 type Meter struct {
-	load              atomic.Int64 // See Load.
+	load              atomic.Int64 // See Load. It is multiplied by loadScale.
 	growth            atomic.Int64 // What load is expected to rise by.
 	unwritten, unused atomic.Int64 // For how many nanoseconds.
 
@@ -46,11 +49,17 @@ type Meter struct {
 
 	// Requests touch only these. They come last, next to what else of a tablet requests touch.
 	scanned, writes, bytes, reads atomic.Int64            // In the present period.
+	scanLoad                      atomic.Int64            // The load of what has been scanned, and may be again.
 	sampler                       atomic.Pointer[sampler] // Only while the tablet is busy.
 }
 
 // Rates are smoothed over a few periods.
 type Rates struct{ WritesPerS, BytesPerS, ReadsPerS, ReadBytesPerS float64 }
+
+// Work has all of the reads, even those that add nothing to a Load.
+func (r Rates) Work() top.Work {
+	return top.Work{Writes: r.WritesPerS, Reads: r.ReadsPerS, ReadBytes: r.ReadBytesPerS}
+}
 
 // Plus returns the sum of two.
 func (r Rates) Plus(o Rates) Rates {
@@ -68,7 +77,7 @@ type decision struct {
 // Inherit starts the ith of the n children of a split from what is known of its
 // parent. It comes before any other use of m.
 func (m *Meter) Inherit(parent *Meter, i, n int) {
-	m.load.Store(parent.Load() / int64(n))
+	m.load.Store(parent.load.Load() / int64(n))
 	if d := parent.taken.Load(); d != nil && (i == 0 || i == n-1) {
 		m.origin = d
 		m.growth.Store(d.growth[min(i, 1)])
@@ -92,14 +101,27 @@ func (m *Meter) Read(key []byte) {
 	}
 }
 
-// Scanned counts the bytes that a read has gone through.
-func (m *Meter) Scanned(bytes int64) { m.scanned.Add(bytes) }
+// Scanned counts the bytes that a read has gone through from key on, and returns their load. A read that is
+// made only once, such as an export's, has none: it would be over before a split or a move had helped.
+func (m *Meter) Scanned(key []byte, bytes int64, once bool) (load int64) {
+	m.scanned.Add(bytes)
+	if load = bytes / top.BytesPerLoad; load == 0 || once {
+		return 0
+	}
+	m.scanLoad.Add(load)
+	if s := m.sampler.Load(); s != nil {
+		s.observe(load, func() []byte { return key })
+	}
+	return load
+}
 
 // Load returns the recent load, in cells written a second or what costs as much.
-func (m *Meter) Load() int64 { return m.load.Load() }
+func (m *Meter) Load() int64 { return m.load.Load() / loadScale }
 
 // Expected returns the load to plan for.
-func (m *Meter) Expected() int64 { return m.Load() + m.growth.Load() }
+func (m *Meter) Expected() float64 {
+	return float64(m.load.Load())/loadScale + float64(m.growth.Load())
+}
 
 // Rates returns those as of the last EndPeriod.
 func (m *Meter) Rates() Rates { return m.rates }
@@ -113,6 +135,7 @@ func (m *Meter) Unused() time.Duration { return time.Duration(m.unused.Load()) }
 // EndPeriod turns the counts since the last call into rates.
 func (m *Meter) EndPeriod(elapsed time.Duration) {
 	writes, reads := m.writes.Swap(0), m.reads.Swap(0)
+	m.latest = writes + ReadLoad*reads + m.scanLoad.Swap(0)
 	weight := min(smoothing*elapsed.Seconds()/Period.Seconds(), 1)
 	if m.periods++; m.periods <= 2 {
 		weight = 1 // There is no past, and the tablet was here for only part of the first.
@@ -123,7 +146,9 @@ func (m *Meter) EndPeriod(elapsed time.Duration) {
 	smooth(&m.rates.ReadsPerS, reads)
 	smooth(&m.rates.ReadBytesPerS, m.scanned.Swap(0))
 	if m.periods > 1 {
-		m.load.Store(int64(m.rates.WritesPerS + ReadLoad*m.rates.ReadsPerS))
+		load := float64(m.load.Load())
+		smooth(&load, m.latest*loadScale)
+		m.load.Store(int64(load))
 	}
 	m.growth.Store(int64(growthFade * float64(m.growth.Load())))
 	if m.unwritten.Add(int64(elapsed)); writes > 0 {
@@ -132,7 +157,6 @@ func (m *Meter) EndPeriod(elapsed time.Duration) {
 	if m.unused.Add(int64(elapsed)); writes+reads > 0 {
 		m.unused.Store(0)
 	}
-	m.latest = writes + ReadLoad*reads
 	m.latestPerS = float64(m.latest) / elapsed.Seconds()
 }
 
@@ -158,11 +182,12 @@ func (m *Meter) Watch(tablet keys.Range, piece float64) (judging bool, note stri
 		return m.origin == nil, ""
 	}
 	obstacle, near := m.decide(tablet, earlier, later, int(load/piece+1))
-	switch obstacle {
-	case hotRow:
+	switch {
+	case load > 2*(m.rates.WritesPerS+ReadLoad*m.rates.ReadsPerS): // Long reads are sampled only where they begin, which says little of their keys.
+	case obstacle == hotRow:
 		note = fmt.Sprintf("row %s gets most of a tablet's load of %.0f a second, and a row cannot be split: "+
 			"other tablets are moved out of its way; spread its traffic over several rows", keys.Quote(near), load)
-	case movingEdge:
+	case obstacle == movingEdge:
 		note = fmt.Sprintf("a load of %.0f a second falls on keys that keep moving on, now near %s, so splitting would not help: "+
 			"other tablets are moved out of its way; begin the keys with something other than a time or a counter", load, keys.Quote(near))
 	}

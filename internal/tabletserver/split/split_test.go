@@ -104,3 +104,28 @@ func TestASplitWaitsIfTheLoadHasLeftTheKeysOfTheLast(t *testing.T) {
 		t.Errorf("a load that moved on twice was cut after %v", took)
 	}
 }
+
+func TestAFewLongReadsSplitATabletUnlessTheyAreMadeOnce(t *testing.T) {
+	const piece, perPeriod, bytes = 10_000, 16, 4 << 20
+	for _, once := range []bool{false, true} {
+		var m Meter
+		for period := range 8 {
+			for i := range perPeriod {
+				key := fmt.Appendf(nil, "truck-%02d", (period+7*i)%perPeriod)
+				m.Read(key)
+				m.Scanned(key, bytes, once)
+			}
+			m.EndPeriod(Period)
+			if _, note := m.Watch(keys.Range{}, piece); note != "" {
+				t.Error(note)
+			}
+		}
+		want := int64(4 * perPeriod * ReadLoad)
+		if !once {
+			want += 4 * perPeriod * bytes >> 10
+		}
+		if cuts := m.TakeCuts(); m.Load() != want || (cuts == nil) != once {
+			t.Errorf("once %v: the load is %d, not %d, and the cuts are %q", once, m.Load(), want, cuts)
+		}
+	}
+}

@@ -29,6 +29,9 @@ func (g groupAdapter) Publish(revisions []maintenance.Revision) error { return g
 func (g groupAdapter) FlushedThrough() ids.Position                   { return g.tg.keeper.flushedThrough() }
 func (g groupAdapter) Report(task string, err error)                  { g.tg.note(task, err) }
 func (g groupAdapter) Serve(batch []*maintenance.Tablet) {
+	if g.tg.logDrops(g.tg.statesOf(batch)) != nil {
+		return
+	}
 	replayed := g.tg.statesOf(batch)
 	serving := make([]*tabletState, len(replayed))
 	for i, tab := range replayed {

@@ -64,6 +64,7 @@ func (tg *Group) tryPublish(revisions []maintenance.Revision) (lost []*tabletSta
 		if !atItsPoint(&r.Next) {
 			r.Next.Contents = r.Next.Contents.Reach(tg.timeRecord())
 		}
+		tg.passCounter(&r.Next)
 		changes[i] = catalog.Replace([]catalog.Row{*r.Row()}, []*catalog.Row{&r.Next})
 	}
 	outcomes, err := tg.commitRows(changes)

@@ -1,7 +1,6 @@
 package tabletgroup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -31,6 +30,7 @@ const (
 	// on, the oldest slices are rewritten to be rid of some.
 	maxDropBytes = 2 * compaction.MaxDropBytes
 	// maxStuckDropBytes takes its place while they cannot be rewritten, or if that needs the bucket of a tiered table.
+	// A list of ranges may take that much too, at a tablet that has caught up: its slices are then rewritten once, and not for every 512 ranges.
 	maxStuckDropBytes = 16 * maxDropBytes
 )
 
@@ -43,18 +43,18 @@ const (
 )
 
 type recentDrop struct {
-	rows    keys.Range
+	rows    keys.Set
 	arrived uint64
 	at      time.Time
 }
 
 // noteDrop needs the commit lock.
-func (tab *tabletState) noteDrop(rows keys.Range, arrived uint64) {
+func (tab *tabletState) noteDrop(rows keys.Set, arrived uint64) {
 	for len(tab.recentDrops) >= maxRecentDrops || len(tab.recentDrops) > 0 && time.Since(tab.recentDrops[0].at) > recentFor {
 		tab.arrived = max(tab.arrived, tab.recentDrops[0].arrived)
 		tab.recentDrops = slices.Delete(tab.recentDrops, 0, 1)
 	}
-	tab.recentDrops = append(tab.recentDrops, recentDrop{keys.Range{Start: bytes.Clone(rows.Start), End: bytes.Clone(rows.End)}, arrived, time.Now()})
+	tab.recentDrops = append(tab.recentDrops, recentDrop{rows.Clone(), arrived, time.Now()})
 }
 
 // lastArrival needs the commit lock.
@@ -93,7 +93,7 @@ type waitingDrop struct {
 	left     keys.Set // The rows that it is to take, once it has been judged.
 	at       *tabletState
 	epoch    uint64
-	rows     keys.Range
+	rows     keys.Set // Those ranges of the order that have keys in the tablet.
 	ticket   ids.Ticket
 	series   uint64 // As in control.Order.
 	version  uint64 // As in control.Order.
@@ -104,13 +104,6 @@ type waitingDrop struct {
 	ended chan struct{}
 }
 
-func (d *waitingDrop) apply(c tablet.Contents) tablet.Contents {
-	for _, rows := range d.left {
-		c = c.Without(rows)
-	}
-	return c
-}
-
 func (d *waitingDrop) end(err error) {
 	d.err = err
 	close(d.ended)
@@ -119,7 +112,7 @@ func (d *waitingDrop) end(err error) {
 var errDropsAhead = errs.New(errs.Busy, "a tablet has had many ranges dropped, and must catch up")
 
 // refuseDrop says why a locked tablet cannot go from one contents to another just now, if it cannot.
-func (tg *Group) refuseDrop(tab *tabletState, now, then tablet.Contents) error {
+func (tg *Group) refuseDrop(tab *tabletState, d *waitingDrop, now, then tablet.Contents) error {
 	// A merge may need the drop first: to get room on full disks, or to be rid of a file that cannot be read.
 	canMerge := !tg.Log.OutOfRoom() && !tab.CompactionFailedLately()
 	// None is due unless the tablet is too deep as it stands.
@@ -129,7 +122,7 @@ func (tg *Group) refuseDrop(tab *tabletState, now, then tablet.Contents) error {
 	}
 	stuck := !canMerge || tab.RewritesFail()
 	limit := maxDropBytes
-	if stuck || now.Tiered() && now.BucketBytes() > 0 {
+	if stuck || now.Tiered() && now.BucketBytes() > 0 || len(d.rows) > 1 && compaction.DropBytes(now) <= maxDropBytes {
 		limit = maxStuckDropBytes
 	}
 	switch {
@@ -144,15 +137,15 @@ func (tg *Group) refuseDrop(tab *tabletState, now, then tablet.Contents) error {
 	return errDropsAhead
 }
 
-// DropRows deletes a range from the tablets without rewriting their slices, or cancels the earlier drops of it.
+// DropRows deletes ranges from the tablets without rewriting their slices, or cancels the earlier drops of them.
 // The same commit records the ticket and begins an epoch. A copy of the order waits at each tablet.
 func (tg *Group) DropRows(ctx context.Context, o *control.Order) (done []int, failure error) {
 	defer tg.Late.Follow(o.Validity)()
 	order := waitingDrop{
-		cancels: o.Verb == control.Cancel, byRange: o.ByRange, rows: o.Range,
+		cancels: o.Verb == control.Cancel, byRange: o.ByRange,
 		ticket: o.Ticket, series: o.Series, version: o.Version, validity: o.Validity,
 	}
-	tablets := slices.Clone(o.Tablets)
+	rows, tablets := keys.NewSet(o.Rows...), slices.Clone(o.Tablets)
 	drops := make([]*waitingDrop, len(tablets))
 	var cooldown time.Duration
 	tg.commits.Lock()
@@ -163,6 +156,7 @@ func (tg *Group) DropRows(ctx context.Context, o *control.Order) (done []int, fa
 		}
 		if tab := tg.find(at); tab != nil {
 			order.at, order.ordered, order.epoch, order.ended = tab, o.Tablets[i].Epoch, at.Epoch, make(chan struct{})
+			order.rows = rows.Overlapping(tab.Keys)
 			drops[i] = new(order)
 			tab.waitingDrops = append(tab.waitingDrops, drops[i])
 			cooldown = max(cooldown, time.Until(tab.cooldownEnds))
@@ -229,8 +223,8 @@ func (tg *Group) takeDrops(tab *tabletState) (taken []*waitingDrop) {
 			d.end(err)
 			continue
 		}
-		next := d.apply(then)
-		if err := cmp.Or(tg.Late.Check(d.validity, 0), tg.refuseDrop(tab, then, next)); err != nil && !d.cancels {
+		next := then.Without(d.left...)
+		if err := cmp.Or(tg.Late.Check(d.validity, 0), tg.refuseDrop(tab, d, then, next)); err != nil && !d.cancels {
 			d.end(err)
 		} else {
 			taken, then = append(taken, d), next
@@ -271,7 +265,7 @@ func (tg *Group) withhold(drops map[*tabletState][]*waitingDrop) (release func()
 		}
 		var rows []keys.Range
 		for _, d := range realDrops(waiting) {
-			rows, d.written = append(rows, d.rows), tab.written
+			rows, d.written = append(rows, d.rows...), tab.written
 		}
 		tab.blocked = &blockedRange{rows: keys.NewSet(rows...)}
 	}
@@ -319,7 +313,7 @@ func (tg *Group) measureDrops(ctx context.Context, batch []*tabletState, drops m
 		tg.maintenance.HurryLogExpiry(contents)
 		then := contents
 		for _, d := range drops[tab] {
-			then = d.apply(then)
+			then = then.Without(d.left...)
 		}
 		measured[tab], _ = tg.Env.MeasurePart(ctx, contents, then)
 	}
@@ -371,9 +365,8 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 		r.Next.DropCount += uint64(len(realDrops(drops[tab])))
 		for _, d := range drops[tab] {
 			r.Next.Ticket = max(r.Next.Ticket, d.ticket)
-			for _, rows := range d.left {
-				r.Next.Contents = r.Next.Contents.WithDropTime(rows, r.Data.Horizon()).Without(rows)
-			}
+			r.Next.Contents = r.Next.Contents.WithDropTime(d.left, r.Data.Horizon()).Without(d.left...)
+			r.Next.AddUnlogged(d.left)
 		}
 		for i, s := range measured[tab].Slices { // Flushes have only added others after these.
 			r.Next.Contents.Slices[i].Bytes = s.Bytes
@@ -401,6 +394,9 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 		return err
 	}
 	tg.rememberDrops(batch, drops)
+	if err := tg.logDrops(batch); err != nil { // Their rows are still withheld.
+		return err
+	}
 	tg.beginCooldown(batch, began)
 	for _, d := range realDrops(wanted) {
 		d.at.DroppedSinceCompaction = true
@@ -415,7 +411,9 @@ func (tg *Group) commitDrops(ctx context.Context, batch []*tabletState) (err err
 
 func flightsOf(orders []*waitingDrop) (flights []commit.Drop) {
 	for _, d := range realDrops(orders) {
-		flights = append(flights, commit.Drop{Table: d.at.Table, Rows: d.rows.Intersect(d.at.Keys), Validity: d.validity})
+		for _, rows := range d.rows.Intersect(d.at.Keys) {
+			flights = append(flights, commit.Drop{Table: d.at.Table, Rows: rows, Validity: d.validity})
+		}
 	}
 	return flights
 }

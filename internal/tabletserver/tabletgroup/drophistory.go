@@ -20,7 +20,7 @@ type dropHistory struct {
 }
 
 type pastDrop struct {
-	rows    keys.Range
+	rows    keys.Set
 	ticket  ids.Ticket
 	series  uint64 // As in control.Order.
 	epoch   uint64 // Which it began.
@@ -31,8 +31,8 @@ type pastDrop struct {
 const maxDropHistoryBytes = 64 << 10
 
 func (d pastDrop) size() int {
-	const fields = 80
-	return fields + len(d.rows.Start) + len(d.rows.End)
+	const fields, perRange = 32, 48
+	return fields + perRange*len(d.rows) + d.rows.Bytes()
 }
 
 // follow begins afresh if something else has raised the epoch.
@@ -57,7 +57,7 @@ func (h *dropHistory) judge(d *waitingDrop) error {
 	if d.cancels {
 		return nil
 	}
-	if d.left = (keys.Set{d.rows}); !d.byRange { // The master has judged it.
+	if d.left = d.rows; !d.byRange { // The master has judged it.
 		return nil
 	}
 	if d.ticket < h.forgotten {
@@ -65,11 +65,11 @@ func (h *dropHistory) judge(d *waitingDrop) error {
 	}
 	for _, past := range h.drops {
 		later, itself := past.ticket > d.ticket, past.ticket == d.ticket && past.epoch > d.ordered
-		if (past.cancels || past.series != d.series) && later && past.rows.Overlaps(d.rows) {
+		if (past.cancels || past.series != d.series) && later && slices.ContainsFunc(past.rows, d.rows.Overlaps) {
 			return control.ErrOvertaken
 		}
 		if !past.cancels && (later || itself) {
-			d.left = d.left.Without(past.rows)
+			d.left = d.left.Without(past.rows...)
 		}
 	}
 	return nil
@@ -82,7 +82,7 @@ func (h *dropHistory) add(committed []*waitingDrop, epoch uint64) {
 	}
 	h.to = epoch
 	for _, d := range committed {
-		past := pastDrop{d.rows, d.ticket, d.series, epoch, d.cancels}
+		past := pastDrop{d.rows.Clone(), d.ticket, d.series, epoch, d.cancels}
 		h.drops, h.bytes = append(h.drops, past), h.bytes+past.size()
 	}
 	for h.bytes > maxDropHistoryBytes {

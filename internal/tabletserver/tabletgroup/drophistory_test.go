@@ -23,7 +23,7 @@ func TestNoDropTakesARowThatALaterOneHasTakenOrCancelled(t *testing.T) {
 		to := from + 1 + byte(random.IntN(3))
 		d := &waitingDrop{
 			byRange: true, cancels: random.IntN(10) == 0, ordered: epoch,
-			rows: keys.Range{Start: []byte{from}, End: []byte{to}}, ticket: ids.Ticket(delay + step - random.IntN(late)),
+			rows: keys.Set{{Start: []byte{from}, End: []byte{to}}}, ticket: ids.Ticket(delay + step - random.IntN(late)),
 		}
 		if history.follow(epoch, highest); history.judge(d) != nil {
 			refused++

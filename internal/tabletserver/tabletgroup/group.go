@@ -22,11 +22,11 @@
 //
 // # Where things are
 //
-//	a write        write.go, package admission, throttle.go, request.go, record.go, stamp.go, closed.go, package commit;
+//	a write        write.go, package admission, throttle.go, request.go, record.go, stamp.go, closed.go, streamed.go, package commit;
 //	               txn.go and package rowlock if it must read first
 //	a read         read.go
 //	any change     layout.go has the tablets and their locks, change.go the commit, pause.go the gates
-//	on request     open.go and package recovery, orders.go, handover.go, split.go, drop.go
+//	on request     open.go and package recovery, orders.go, handover.go, split.go, drop.go, streameddrop.go
 //	unasked        review.go, package maintenance, propose.go, rows.go
 //	for the master measure.go, offer.go
 package tabletgroup
@@ -34,8 +34,10 @@ package tabletgroup
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
@@ -52,6 +54,7 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/files"
 	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/publish"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/commit"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/maintenance"
@@ -79,10 +82,14 @@ type Config struct {
 
 	// Closed, unless it is nil, returns a test for the families of a table that take no writes, or nil if all do.
 	Closed func(ids.Table) func(*schema.Family) error
+	// Hidden is as in admission.Config.
+	Hidden func(ids.Table) bool
 	// NeedsFlush is as in maintenance.Config.
 	NeedsFlush func(ids.Table) bool
 	// FlushCatalog returns once every commit that was made before the call is in the catalog's files.
 	FlushCatalog func(context.Context) error
+	// Announce, unless it is nil, is told of tablets that have arrived.
+	Announce func(...wire.Arrival)
 
 	MemtableBytes int64 // Writes wait while the memtables hold more: see admission.Controller.Charge.
 	LogBytes      int64 // Tablets are flushed so that recovery need replay no more.
@@ -96,11 +103,13 @@ type Group struct {
 	ctx context.Context // Ends with the owner's incarnation.
 
 	// commits has the commit lock, which is also held to change the layout or a gate, and guards the fields down to claims.
-	commits *commit.Pipeline
-	layout  atomic.Pointer[layout]
-	stamps  recentStamps
-	claims  map[tabletID]bool // The tablets, by start key, on their way into the layout.
+	commits   *commit.Pipeline
+	layout    atomic.Pointer[layout]
+	stamps    recentStamps
+	uncleared []ids.Position    // See logDrops. In order.
+	claims    map[tabletID]bool // The tablets, by start key, on their way into the layout.
 
+	batches  publish.Batches
 	rowLocks rowlock.Table
 	pauses   groupHistory
 
@@ -142,7 +151,7 @@ func New(ctx context.Context, c Config) *Group {
 	})
 	tg.Env.Memtables.Limit = c.MemtableBytes
 	tg.admission = admission.New(admission.Config{
-		Server: c.Owner.Name, Log: c.Log, Memtables: &c.Env.Memtables,
+		Server: c.Owner.Name, Log: c.Log, Memtables: &c.Env.Memtables, Hidden: c.Hidden,
 		BucketFails:   func() bool { return tg.Creator.Refusal() != nil && !tg.maintenance.HasTiered() },
 		MemtableBytes: c.MemtableBytes, LogBytes: c.LogBytes, System: c.System,
 	})
@@ -209,6 +218,13 @@ func (tg *Group) confirmed(ctx context.Context, c wal.Confirmation) error {
 		return errs.New(errs.NotServing, "%s cannot confirm that it still has its tablets: %w", tg.Owner.Name, err)
 	}
 	return nil
+}
+
+// recovering is the refusal for a tablet that is being replayed. Without its advice a client would look the tablet up after each
+// attempt, and pause for longer each time, and so come back long after the tablet does.
+func (tg *Group) recovering() error {
+	const usually = 200 * time.Millisecond
+	return &errs.Error{Kind: errs.NotServing, Message: tg.Owner.Name + " is recovering that row's tablet", RetryAfter: usually/2 + rand.N(usually)}
 }
 
 func (tg *Group) notServing() error {

@@ -62,7 +62,7 @@ func (tg *Group) HandOver(tablets []wire.Location, to Receiver, optional bool) (
 		resumed:  func() { to.Resumed(nil) },
 		commit: func(revisions []maintenance.Revision, a *attempt) error {
 			tg.shutGates(batch, slices.ContainsFunc(batch, to.endsRuleVersion)) // Invariant 1.
-			offer := func(ctx context.Context) error { return to.Open(ctx, offeredRows(revisions)) }
+			offer := func(ctx context.Context) error { return to.Open(ctx, tg.offeredRows(revisions)) }
 			refusal := a.withinLimit(offer)
 			if refusal == nil {
 				answered = true
@@ -91,10 +91,11 @@ func (tg *Group) HandOver(tablets []wire.Location, to Receiver, optional bool) (
 }
 
 // offeredRows returns what the receiver is to claim. The rows have the versions that are stored.
-func offeredRows(revisions []maintenance.Revision) []catalog.Row {
+func (tg *Group) offeredRows(revisions []maintenance.Revision) []catalog.Row {
 	rows := make([]catalog.Row, len(revisions))
 	for i, r := range revisions {
 		rows[i] = r.Next
+		tg.passCounter(&rows[i])
 		disown(&rows[i])
 	}
 	return rows

@@ -63,9 +63,12 @@ type tabletID struct {
 
 // gate lets requests through to a tablet.
 type gate struct {
-	families schema.Families
-	version  uint64 // Of the table, unless it is readOnly.
-	readOnly bool
+	families  schema.Families
+	version   uint64        // Of the table, unless it is readOnly.
+	stream    ids.Stream    // The same.
+	maxFuture int64         // The same, in microseconds.
+	access    schema.Access // The same.
+	readOnly  bool
 	// floor is nil until the first write. It depends on the tablet's age limits, and so lasts no longer than the gate.
 	floor atomic.Pointer[floor]
 }
@@ -119,7 +122,10 @@ func compareTablets(a, b *tabletState) int { return maintenance.Compare(&a.Table
 
 // openGate needs the commit lock, unless tab is not in the layout yet.
 func (tab *tabletState) openGate() {
-	tab.gate.Store(&gate{families: sharedFamilies(tab.Row().Contents.Families), version: tab.Row().Schema})
+	row := tab.Row()
+	tab.gate.Store(&gate{
+		families: sharedFamilies(row.Contents.Families), version: row.Schema, stream: row.StreamID(), maxFuture: row.Contents.MaxFuture, access: row.Access,
+	})
 }
 
 var lastFamilies atomic.Pointer[schema.Families]
@@ -153,10 +159,20 @@ func (l layout) count() (tablets int) {
 	return tablets
 }
 
-func (tg *Group) all() iter.Seq[*tabletState] {
+// tabletsPerStint take a few hundred microseconds to look at, mostly in cache misses.
+const tabletsPerStint = 128
+
+func (tg *Group) all() iter.Seq[*tabletState] { return tg.allOf(tg.layout.Load()) }
+
+// allOf gives way to requests now and then, so the caller must hold no mutex.
+func (tg *Group) allOf(l *layout) iter.Seq[*tabletState] {
 	return func(yield func(*tabletState) bool) {
-		for _, r := range *tg.layout.Load() {
+		n := 0
+		for _, r := range *l {
 			for _, tab := range r.tablets {
+				if n++; n%tabletsPerStint == 0 {
+					tg.Scheduler.GiveWay()
+				}
 				if !yield(tab) {
 					return
 				}
@@ -226,6 +242,7 @@ func (tg *Group) rearrange(out, in []*tabletState) {
 	}
 	for _, tab := range in {
 		tab.arrived = arrived
+		tg.takeCounter(tab.Row())
 		changed[tab.Table] = append(changed[tab.Table], tab)
 	}
 	for table, ts := range changed {

@@ -37,7 +37,7 @@ func (tg *Group) Offers(more int) iter.Seq2[wire.Location, balance.Weight] {
 				continue
 			}
 			at := tab.Row().Location
-			if !yield(at, balance.Weight{Load: float64(tab.Meter.Expected()), Bytes: at.Bytes, Tablets: 1}) {
+			if !yield(at, balance.Weight{Load: tab.Meter.Expected(), Bytes: at.Bytes, Tablets: 1}) {
 				return
 			}
 		}

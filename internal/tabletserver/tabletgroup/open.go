@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/recovery"
 )
 
@@ -33,7 +34,9 @@ func (tg *Group) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, pla
 	if err != nil || len(claimed) == 0 {
 		return err
 	}
-	c := recovery.Config{Group: groupAdapter{tg}, Maintenance: tg.maintenance, Creator: tg.Creator, Scheduler: tg.Scheduler, System: tg.System, TakeOver: takeOver}
+	c := recovery.Config{
+		Group: groupAdapter{tg}, Maintenance: tg.maintenance, Creator: tg.Creator, Scheduler: plan.Pacer(tg.Scheduler), System: tg.System, TakeOver: takeOver,
+	}
 	return recovery.Run(tg.ctx, c, stored(claimed), plan, task)
 }
 
@@ -75,6 +78,7 @@ func (tg *Group) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*c
 		return false
 	})
 	tg.commits.Unlock()
+	var moves []wire.Arrival
 	defer func() {
 		tg.commits.Lock()
 		defer tg.commits.Unlock()
@@ -82,6 +86,9 @@ func (tg *Group) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*c
 			delete(tg.claims, tabletID{row.Table, string(row.Range.Start)})
 		}
 		tg.rearrange(nil, claimed)
+		if tg.Announce != nil && !tg.System {
+			tg.Announce(moves...)
+		}
 	}()
 
 	// So every claim that can ever land is for a row as it was before the fence.
@@ -104,6 +111,7 @@ func (tg *Group) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*c
 	for i, outcome := range outcomes {
 		if row := next[i]; outcome == catalog.Applied {
 			claimed = append(claimed, open(&row))
+			moves = append(moves, wire.Arrival{Table: row.Table, Range: row.Range, Epoch: row.Epoch})
 		}
 	}
 	slices.SortFunc(claimed, compareTablets)

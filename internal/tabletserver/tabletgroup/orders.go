@@ -188,8 +188,11 @@ func (tg *Group) find(at *wire.Location) *tabletState {
 	return tab
 }
 
-// Compact flushes the tablets and merges each one's slices into one, or one for each time window.
-func (tg *Group) Compact(ctx context.Context, tablets []wire.Location) (done []int, _ error) {
+// Compact flushes the tablets and merges each one's slices into one, or one for each time window. Given rows, it takes only the slices that have those.
+func (tg *Group) Compact(ctx context.Context, tablets []wire.Location, rows ...keys.Range) (done []int, _ error) {
+	if len(rows) == 0 {
+		rows = keys.Set{{}}
+	}
 	flushed, err := tg.Flush(ctx, tablets)
 	if err != nil {
 		return nil, err
@@ -200,7 +203,7 @@ func (tg *Group) Compact(ctx context.Context, tablets []wire.Location) (done []i
 			found = append(found, tab)
 		}
 	}
-	merged, err := tg.maintenance.CompactWhole(ctx, stored(found))
+	merged, err := tg.maintenance.CompactWhole(ctx, stored(found), keys.NewSet(rows...))
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,7 @@ func (tg *Group) pieceLoad() float64 {
 	}
 	mean := a.MeanLoad
 	if a.Servers > 0 {
-		mean = max(mean, (own.writesPerS+split.ReadLoad*own.readsPerS)/float64(a.Servers))
+		mean = max(mean, own.load/float64(a.Servers))
 	}
 	return max(mean/piecesPerServer, minPieceLoad)
 }

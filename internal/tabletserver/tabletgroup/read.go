@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
-	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/lsm/sstable"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -28,9 +28,11 @@ type Snapshot struct {
 	group        *Group
 	held         *tabletState
 	view         *tablet.View
-	class        readClass
+	scanned      scanned
 	confirmation wal.Confirmation
 	leaving      *leaving // Unless nil, the catalog has yet to confirm the snapshot.
+	cost         readCost
+	refusal      error // Is told once the snapshot has been confirmed: see schema.Access.
 }
 
 // leaving is the state of a tablet whose gate is shut until a commit has ended. That lasts for as long as the catalog
@@ -63,25 +65,26 @@ func (tg *Group) tabletAt(table ids.Table, key []byte, before bool) *tabletState
 	return tg.tablets(table).holding(key)
 }
 
-// AwaitReplay is for a read that Snapshot has refused. It waits a little, if the tablet is being recovered. A client that is
-// refused at once pauses for longer each time, and would come back long after the tablet does.
-func (tg *Group) AwaitReplay(ctx context.Context, table ids.Table, key []byte, before bool) {
+// AwaitReplay is for a read that Snapshot has refused. It waits a little, if the tablet is being recovered, and reports whether that has ended meanwhile.
+func (tg *Group) AwaitReplay(ctx context.Context, table ids.Table, key []byte, before bool) bool {
 	defer tg.waitingReads.Add(-1)
 	if tg.waitingReads.Add(1) > maxWaitingReads {
-		return
+		return false
 	}
+	admit.Of(ctx).Pause()
 	ctx, cancel := context.WithTimeout(ctx, maxReadWait)
 	defer cancel()
-	for ctx.Err() == nil {
+	for waited := false; ctx.Err() == nil; waited = true {
 		rearranged := tg.rearranged.Next()
 		if tab := tg.tabletAt(table, key, before); tab == nil || !tab.Replaying {
-			return
+			return waited
 		}
 		select {
 		case <-rearranged:
 		case <-ctx.Done():
 		}
 	}
+	return false
 }
 
 // AwaitAbandoned comes before a client's read. It waits for the changes to its rows whose callers may have returned without an outcome.
@@ -111,6 +114,7 @@ func (tg *Group) resolve(ctx context.Context, doubt *commit.Doubt, err error) er
 		return nil
 	}
 	defer tg.waitingReads.Add(-1)
+	admit.Of(ctx).Pause()
 	ctx, cancel := context.WithTimeout(ctx, maxReadWait)
 	defer cancel()
 	if tg.waitingReads.Add(1) > maxWaitingReads || err != nil || tg.commits.Resolve(ctx, doubt) != nil {
@@ -122,12 +126,25 @@ func (tg *Group) resolve(ctx context.Context, doubt *commit.Doubt, err error) er
 // Snapshot returns the tablet that holds key or, if before is set, the keys just
 // below it; key is then the end of a range. The snapshot must be closed.
 func (tg *Group) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, error) {
+	s, err := tg.pin(table, key, before)
+	if err == nil {
+		s.begin(key)
+		s.confirmation, s.cost.key = tg.Log.Confirm(), key
+	}
+	return s, err
+}
+
+// pin returns a snapshot that has yet to be given its confirmation.
+func (tg *Group) pin(table ids.Table, key []byte, before bool) (*Snapshot, error) {
 	if err := tg.available(); err != nil {
 		return nil, err
 	}
 	tab := tg.tabletAt(table, key, before)
 	if tab == nil {
 		return nil, tg.notServing()
+	}
+	if tab.Replaying {
+		return nil, tg.recovering()
 	}
 	gate := tab.gate.Load()
 	var leaving *leaving
@@ -136,6 +153,7 @@ func (tg *Group) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, 
 			return nil, tg.notServing()
 		}
 	}
+	refusal := tab.Row().Access.CheckRead()
 	view := tab.Data.DurableView(tg.Log.Durable)
 	if view == nil {
 		return nil, tg.notServing()
@@ -147,12 +165,13 @@ func (tg *Group) Snapshot(table ids.Table, key []byte, before bool) (*Snapshot, 
 	if leaving != nil && leaving.horizon != nil {
 		view.HoldAt(*leaving.horizon)
 	}
-	tab.Meter.Read(key)
-	tg.reviews.worked(split.ReadLoad)
-	return &Snapshot{
-		Tablet: tab.Keys, group: tg, held: tab, view: view, class: readClass{Class: workclass.Interactive},
-		confirmation: tg.Log.Confirm(), leaving: leaving,
-	}, nil
+	return &Snapshot{Tablet: tab.Keys, group: tg, held: tab, view: view, leaving: leaving, refusal: refusal}, nil
+}
+
+// begin counts a read that begins at key.
+func (s *Snapshot) begin(key []byte) {
+	s.held.Meter.Read(key)
+	s.group.reviews.worked(split.ReadLoad)
 }
 
 // Arrival changes whenever the snapshot's keys come to this server, or some of them are dropped.
@@ -164,8 +183,8 @@ func (s *Snapshot) Arrival() uint64 {
 
 // Scan returns a cursor, to be closed before the snapshot is. Its reads are added to s.Stats.
 func (s *Snapshot) Scan(ctx context.Context, set keys.Set, o tablet.ScanOptions) block.Cursor {
-	o.Stats = &s.Stats
-	cursor := &classedCursor{Cursor: s.view.ScanForClient(ctx, set, o), ctx: ctx, snapshot: s, bulkAfter: longReadCells}
+	o.Stats, s.cost.trace, s.cost.once = &s.Stats, slowlog.Of(ctx), o.Once
+	cursor := &classedCursor{Cursor: s.view.ScanForClient(ctx, set, o), ctx: ctx, ticket: admit.Of(ctx), scanned: &s.scanned, bulkAfter: longReadCells}
 	if o.Once || isSweep(set, s.Tablet, o.Reverse) {
 		cursor.bulkAfter = sweepCells
 	}
@@ -189,17 +208,17 @@ func (s *Snapshot) ScanCuts(ctx context.Context, r keys.Range, o tablet.ScanOpti
 
 // BytesOf estimates the size of so many of the cells that its scans have yielded, before compression.
 func (s *Snapshot) BytesOf(cells int64) int64 {
-	return int64(float64(cells) * float64(s.class.blocks.bytes) / float64(max(s.class.blocks.cells, 1)))
+	return int64(float64(cells) * float64(s.scanned.blocks.bytes) / float64(max(s.scanned.blocks.cells, 1)))
 }
 
 // Scanned measures all of those.
 func (s *Snapshot) Scanned() (cells, bytes int64) {
-	return int64(s.class.cells), s.BytesOf(int64(s.class.cells))
+	return int64(s.scanned.cells), s.BytesOf(int64(s.scanned.cells))
 }
 
 // CountRead adds a finished read, which saw so many cells, to the lane's Load.
 func (s *Snapshot) CountRead(cells int64) {
-	s.held.Meter.Scanned(s.BytesOf(cells))
+	s.cost.cells = cells
 	s.group.readCells.Add(cells)
 	s.group.readMemtableCells.Add(s.view.MemtableCells())
 }
@@ -210,6 +229,7 @@ func (s *Snapshot) Confirm(ctx context.Context) error {
 	trace := slowlog.Of(ctx)
 	trace.Spent("scan")
 	defer trace.Spent("fence")
+	admit.Of(ctx).Pause()
 	if s.leaving != nil {
 		asking, cancel := context.WithTimeout(ctx, askCatalogTimeout)
 		defer cancel()
@@ -219,15 +239,23 @@ func (s *Snapshot) Confirm(ctx context.Context) error {
 		}
 		s.leaving = nil
 	}
-	return s.group.confirmed(ctx, s.confirmation)
+	if err := s.group.confirmed(ctx, s.confirmation); err != nil {
+		return err
+	}
+	return s.refusal
 }
+
+// needsOnlyTheFence reports whether Confirm would do nothing but wait for the storage nodes. Rows takes no other snapshot.
+func (s *Snapshot) needsOnlyTheFence() bool { return s.leaving == nil && s.refusal == nil }
 
 // Close lets go of the tablet's files and buffers.
 func (s *Snapshot) Close() {
+	s.charge()
+	s.release()
+}
+
+func (s *Snapshot) release() {
 	s.view.Close()
-	if s.class.Class == workclass.Interactive && !s.class.swept {
-		s.group.Scheduler.NoteInteractive()
-	}
 	if s.held.Data.PackDue() {
 		s.group.maintenance.PackSoon(&s.held.Tablet)
 	}

@@ -19,10 +19,12 @@ func TestAFewReadsWaitForATabletThatIsBeingRecovered(t *testing.T) {
 		}
 		for name, end := range map[string]func(){"the tablet serves": func() { arrange(false) }, "their time is up": func() { time.Sleep(maxReadWait) }} {
 			arrange(true)
-			var ended atomic.Int32
+			var ended, served atomic.Int32
 			for range reads {
 				go func() {
-					tg.AwaitReplay(t.Context(), table, []byte("row"), false)
+					if tg.AwaitReplay(t.Context(), table, []byte("row"), false) {
+						served.Add(1)
+					}
 					ended.Add(1)
 				}()
 			}
@@ -32,6 +34,9 @@ func TestAFewReadsWaitForATabletThatIsBeingRecovered(t *testing.T) {
 			end()
 			if synctest.Wait(); ended.Load() != reads {
 				t.Errorf("%d reads still wait when %s", reads-ended.Load(), name)
+			}
+			if want := map[string]int32{"the tablet serves": maxWaitingReads}[name]; served.Load() != want {
+				t.Errorf("%d reads go on when %s, not %d", served.Load(), name, want)
 			}
 		}
 	})

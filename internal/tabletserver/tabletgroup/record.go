@@ -117,7 +117,7 @@ func (rec *record) Ready() error {
 	if w := rec.plainOf; w != nil && (w.markLocked() || w.markRestamped()) {
 		return commit.ErrOutdated
 	}
-	return nil
+	return rec.readyForStream()
 }
 
 // Arrival returns the latest of its parts'.
@@ -133,10 +133,14 @@ func (rec *record) Arrival(epoch uint64) (arrived uint64, _ error) {
 	return arrived, nil
 }
 
-// Prepare chooses the record's timestamp, and logs the catalog rows that it rests on.
+// Prepare chooses the record's timestamp and its place in a stream, and logs the catalog rows that it rests on.
 func (rec *record) Prepare() int64 {
 	if slices.ContainsFunc(rec.parts, func(p part) bool { return p.stamped }) {
 		rec.chooseStamp()
+	}
+	if id := rec.stream(); id != 0 {
+		rec.Mark = rec.group.batches.Stamp(id, rec.group.now().Micros)
+		rec.Mark.Version = rec.parts[0].gate.version
 	}
 	rec.logRows()
 	return rec.stamp
@@ -144,6 +148,9 @@ func (rec *record) Prepare() int64 {
 
 // Apply puts the record into its tablets' memtables.
 func (rec *record) Apply(pos, durable ids.Position) {
+	if rec.Mark.Stream != 0 {
+		rec.group.batches.Logged(rec.Mark, pos, rec.Cells.Size(), len(rec.Encoded))
+	}
 	replay.Stamp(rec.Cells, rec.stamp)
 	for i := range rec.parts {
 		rec.prefetchAfter(i)

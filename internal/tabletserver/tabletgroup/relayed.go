@@ -1,8 +1,8 @@
 package tabletgroup
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -21,44 +21,53 @@ type share struct {
 	entries  []entry
 	rows     []late.Row
 	checksum uint64
+	refusal  error
+	// misrouted is as wire.ShareFailure.Entry.
+	misrouted int
 }
 
-func (s *share) refused() bool { return s.entries[0].leftOut }
+var (
+	// errGoDirect is final, since no relay can bring what the share needs: a wait, a place, or an error for each entry.
+	errGoDirect  = errs.New(errs.Precondition, "the share must be sent straight to its owner")
+	errNotChosen = errs.New(errs.Exists, "the share has come before")
+)
 
-func (s *share) refuse() {
+func (s *share) refuse(why error) {
+	s.refusal = why
 	for i := range s.entries {
 		s.entries[i].leftOut = true
 	}
 }
 
 // refuseIf refuses the shares that fail a test, of those that are left. It reports whether there were any.
-func refuseIf(shares []share, fails func(*share) bool) (found bool) {
+func refuseIf(shares []share, fails func(*share) error) (found bool) {
 	for i := range shares {
-		if s := &shares[i]; !s.refused() && fails(s) {
-			s.refuse()
-			found = true
+		if s := &shares[i]; s.refusal == nil {
+			if why := fails(s); why != nil {
+				s.refuse(why)
+				found = true
+			}
 		}
 	}
 	return found
 }
 
-// WriteShares applies the shares of a relay's delivery as one record, and returns once that is durable.
+// WriteShares applies the chosen shares of a relay's delivery as one record, and returns once that is durable.
 //
 // They are different writers', so none may hold up the others. A share is refused whole if any of its entries
-// would fail or wait, or if its terms fail or last beyond latest. Its writer then sends it to Write.
+// would fail or wait, or if its terms fail.
 //
 // If the relay offers to carry the record and the log accepts, carry is called, which must end the carriage.
 func (tg *Group) WriteShares(
-	ctx context.Context, delivery *wire.SharedWrite, latest time.Duration, carry func(*wal.Carriage),
-) (refused []int, logged wire.LogMark, _ error) {
+	ctx context.Context, delivery *wire.SharedWrite, chosen []bool, carry func(*wal.Carriage),
+) (refused []wire.ShareFailure, logged wire.LogMark, _ error) {
 	came := tg.Late.Elapsed()
 	w := newWrite(tg)
 	defer w.end()
 	if err := w.cells.OpenWrite(delivery.Cells); err != nil || w.cells.Len() > cell.MaxMutations || w.cells.Size() > wire.MaxSharedBytes {
 		return nil, logged, errs.New(errs.Invalid, "malformed delivery: its cells are damaged, or too many")
 	}
-	tg.scheduleWrite(ctx, delivery.Table, w.cells.Len(), wire.RelayTimeout/3) // The rest is for the log.
-	release, err := tg.admit(ctx, w.cells.Size(), 0)
+	release, err := tg.claimRoom(delivery.Table, w.cells.Size())
 	if err != nil {
 		return nil, logged, err
 	}
@@ -70,7 +79,11 @@ func (tg *Group) WriteShares(
 	if err != nil {
 		return nil, logged, err
 	}
-	refuseIf(shares, func(s *share) bool { return s.validity.Name.Until > latest })
+	for i := range shares {
+		if !chosen[i] {
+			shares[i].refuse(errNotChosen)
+		}
+	}
 	if refuseIf(shares, w.damaged) {
 		tg.Logger.Error("a relay has damaged cells, which their writers will send again: check the memory of the servers in this one's group")
 	}
@@ -80,30 +93,47 @@ func (tg *Group) WriteShares(
 	if delivery.Carries {
 		carriage = new(wal.Carriage)
 	}
-	pos, err := w.commitShares(ctx, shares, came, carriage)
+	pos, err := w.commitShares(shares, came, carriage)
 	if carriage.Wanted() {
 		carry(carriage)
 	}
 	if pos != 0 {
-		err = tg.awaitDurable(ctx, pos, true)
+		err = tg.awaitDurable(ctx, pos, true, w.cells.Size())
 	}
 	if err != nil {
 		return nil, logged, err
 	}
-	for i := range shares {
-		if pos == 0 || shares[i].refused() {
-			refused = append(refused, i)
+	for i, s := range shares {
+		if chosen[i] && (pos == 0 || s.refusal != nil) {
+			refused = append(refused, wire.ShareFailure{Share: i, Error: errs.From(cmp.Or[error](s.refusal, errGoDirect)), Entry: s.misrouted})
 		}
 	}
 	return refused, wire.LogMark{Writer: tg.Owner.Incarnation, Position: pos}, nil
 }
 
-// damaged reports whether a share is not as its writer sent it.
-func (w *write) damaged(s *share) bool {
+// damaged refuses a share that is not as its writer sent it.
+func (w *write) damaged(s *share) error {
 	for _, e := range s.entries {
 		w.summer.Add(block.Span{Block: &w.cells, From: e.from, To: e.to})
 	}
-	return w.summer.Sum(w.table, s.validity.Name) != s.checksum && s.checksum != 0
+	if w.summer.Sum(w.table, s.validity.Name) != s.checksum && s.checksum != 0 {
+		return errGoDirect
+	}
+	return nil
+}
+
+// troubled refuses a share of which some entry has failed, or needs a row lock.
+func (w *write) troubled(s *share) error {
+	for i, e := range s.entries {
+		if errs.Is(e.err, errs.NotServing) {
+			s.misrouted = i + 1
+			return e.err
+		}
+		if e.err != nil || len(w.locked) > 0 && w.locked[string(w.cells.Row(e.from))] {
+			return errGoDirect
+		}
+	}
+	return nil
 }
 
 func (w *write) divide(delivery *wire.SharedWrite) ([]share, error) {
@@ -117,7 +147,7 @@ func (w *write) divide(delivery *wire.SharedWrite) ([]share, error) {
 		for j := from; j < at; j++ {
 			w.entries[j].milliseconds = sent[i].Milliseconds
 		}
-		shares[i] = share{&sent[i].ShareValidity, w.entries[from:at], w.rows[from:at], delivery.Sum(i)}
+		shares[i] = share{validity: &sent[i].ShareValidity, entries: w.entries[from:at], rows: w.rows[from:at], checksum: delivery.Sum(i)}
 	}
 	if at != len(w.entries) {
 		return nil, errs.New(errs.Invalid, "malformed delivery: its shares and its entries do not match")
@@ -126,14 +156,9 @@ func (w *write) divide(delivery *wire.SharedWrite) ([]share, error) {
 }
 
 // commitShares is commitPlain for shares. It returns zero if it has refused them all.
-func (w *write) commitShares(ctx context.Context, shares []share, came time.Duration, carriage *wal.Carriage) (ids.Position, error) {
-	troubled := func(s *share) bool {
-		return slices.ContainsFunc(s.entries, func(e entry) bool {
-			return e.err != nil || len(w.locked) > 0 && w.locked[string(w.cells.Row(e.from))]
-		})
-	}
+func (w *write) commitShares(shares []share, came time.Duration, carriage *wal.Carriage) (ids.Position, error) {
 	rec, delivered := &w.record, &delivered{w, shares}
-	return w.commitPlain(ctx, func() bool { return refuseIf(shares, troubled) }, func() time.Duration { return 0 }, func() (ids.Position, error) {
+	return w.commitPlain(func() bool { return refuseIf(shares, w.troubled) }, func() (ids.Position, error) {
 		rec.Carriage = carriage
 		return rec.commitBy(func(p *commit.Pipeline) (ids.Position, error) {
 			return p.CommitShares(&rec.Record, rec, delivered, came)
@@ -147,11 +172,12 @@ type delivered struct {
 	shares []share
 }
 
-func (d *delivered) Len() int     { return len(d.shares) }
-func (d *delivered) Refuse(i int) { d.shares[i].refuse() }
+func (d *delivered) Len() int { return len(d.shares) }
+
+func (d *delivered) Refuse(i int, why error) { d.shares[i].refuse(why) }
 
 func (d *delivered) Share(i int) (*late.ShareValidity, []late.Row) {
-	if s := &d.shares[i]; !s.refused() {
+	if s := &d.shares[i]; s.refusal == nil {
 		return s.validity, s.rows
 	}
 	return nil, nil

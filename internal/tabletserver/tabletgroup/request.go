@@ -23,6 +23,7 @@ const pooledBytes = 4 << 20
 type write struct {
 	group   *Group
 	urgent  bool
+	writer  schema.Follower
 	table   ids.Table
 	encoded []byte
 	cells   block.Block
@@ -74,7 +75,7 @@ func (w *write) load(request *wire.WriteRequest) error {
 		return errs.New(errs.Invalid, "malformed write: %w", err)
 	}
 	w.table, w.encoded, w.entries = request.Table, request.Cells, w.entries[:0]
-	w.urgent = request.Urgent
+	w.urgent, w.writer = request.Urgent, request.Follower
 	at, n := 0, w.cells.Len()
 	for _, size := range request.Entries {
 		leftOut := size < 0
@@ -106,7 +107,7 @@ func (w *write) classify() {
 	w.record.Table, w.record.Urgent = w.table, w.urgent
 	w.record.group, w.record.plainOf, w.record.notBefore = w.group, w, w.time.micros
 	w.route(routes)
-	var elsewhere error
+	var elsewhere, recovering error
 	// The client sends again what is refused for now. So a row's later entries must be refused with it, or they would be applied first.
 	var putOff map[string]error
 	var told errs.Refusals
@@ -124,6 +125,11 @@ func (w *write) classify() {
 				}
 				putOff[string(w.cells.Row(e.from))] = e.err
 			}
+		case e.tablet >= 0 && w.record.partAt(e.tablet).Replaying:
+			if recovering == nil {
+				recovering = w.group.recovering()
+			}
+			e.err = recovering
 		default:
 			if elsewhere == nil {
 				elsewhere = w.group.notServing()
@@ -195,13 +201,16 @@ func (w *write) route(routes *router) {
 }
 
 func (w *write) check(e *entry, p *part) error {
+	if err := p.gate.access.CheckWrite(w.writer); err != nil {
+		return err
+	}
 	if err := w.pushedBack[p.tabletState]; err != nil {
 		return err
 	}
 	row := w.cells.Row(e.from)
 	var c cell.Cell
-	size := 0
-	for i := e.from; i < e.to; i++ {
+	checked, size := w.cells.Representatives(e.from, e.to)
+	for i := e.from; i < checked; i++ {
 		w.cells.Cell(i, &c)
 		if i > e.from && !bytes.Equal(c.Row, row) {
 			return errs.New(errs.Invalid, "malformed write: one entry has cells of two rows")

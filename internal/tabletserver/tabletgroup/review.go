@@ -54,16 +54,27 @@ func (s *reviewSchedule) await(ctx context.Context, tablets int) error {
 }
 
 func (tg *Group) reviewInBackground() {
+	var generation uint64
+	var followedUp time.Time
 	for last := time.Now(); tg.reviews.await(tg.ctx, tg.layout.Load().count()) == nil; {
 		now := time.Now()
 		tg.measure(now.Sub(last))
 		last = now
-		tg.generation.Add(1)
-		if t := tg.totals.Load(); t.throttled > 0 || t.judging || tg.maintenance.Busy() {
+		t := tg.totals.Load()
+		if t.throttled > 0 || t.judging || tg.maintenance.Busy() {
 			tg.reviews.due.Raise()
+		} else if !t.hot && tg.generation.Load() == generation && now.Sub(followedUp) < followUpAfter(tg.layout.Load().count()) {
+			continue
 		}
+		generation, followedUp = tg.generation.Add(1), now
 		tg.splitDue.Raise()
 		tg.keeper.trimDue.Raise()
 		tg.maintenance.Review()
 	}
+}
+
+// followUpAfter is the least time between the walks that reviews wake, while no tablet is hot and nothing has changed.
+// Those cost five times the review itself. Reviews that only time brings about always have them.
+func followUpAfter(tablets int) time.Duration {
+	return min(quietPerTablet*time.Duration(tablets), longestQuiet) / 4
 }

@@ -212,7 +212,7 @@ func (k *logKeeper) trim(last *renewal) error {
 	if tg.System { // Its rows are in etcd.
 		return tg.Log.Trim(tg.ctx, through)
 	}
-	through, bytes := tg.Log.Spent(through)
+	through, bytes := tg.Log.Spent(tg.beforeUncleared(through))
 	if bytes == 0 {
 		return tg.Log.Trim(tg.ctx, through)
 	}
@@ -227,7 +227,7 @@ func (k *logKeeper) trim(last *renewal) error {
 		return err
 	}
 	*last = renewal{time.Now(), appended}
-	return tg.Log.Trim(tg.ctx, through)
+	return tg.Log.TrimOrHold(tg.ctx, through, tg.batches.Trimmable(through))
 }
 
 // flushedThrough returns the last position of the log that no tablet needs.
@@ -242,11 +242,9 @@ func (k *logKeeper) flushedThrough() ids.Position {
 		return known
 	}
 	through := last
-	for _, r := range *current {
-		for _, tab := range r.tablets {
-			if _, oldest := tab.Data.Buffered(); oldest != 0 {
-				through = min(through, oldest-1)
-			}
+	for tab := range tg.allOf(current) {
+		if _, oldest := tab.Data.Buffered(); oldest != 0 {
+			through = min(through, oldest-1)
 		}
 	}
 	// A tablet that has split since has passed its buffers on.

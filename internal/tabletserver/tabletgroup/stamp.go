@@ -2,12 +2,14 @@ package tabletgroup
 
 import (
 	"context"
+	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 )
 
 // sharedLead is how far a tablet's timestamps may be ahead of another's for the two to
@@ -52,7 +54,7 @@ var (
 	errRewinding      = errs.New(errs.Busy, "the cluster's time has gone back, and the tablet is about to follow it")
 )
 
-// check puts off a valid mutation that the time does not allow just now. stamped says that the server chooses its timestamp.
+// check refuses or puts off a valid mutation that the time does not allow. stamped says that the server chooses its timestamp.
 func (t *writeTime) check(tab *tabletState, g *gate, c *cell.Cell, stamped bool) error {
 	timestamp := c.Timestamp
 	if timestamp == cell.ServerTime {
@@ -62,6 +64,8 @@ func (t *writeTime) check(tab *tabletState, g *gate, c *cell.Cell, stamped bool)
 	case c.Kind != cell.Put && c.Kind != cell.Add:
 	case stamped && t.wait:
 		return errAwaitingClocks
+	case g.maxFuture != 0 && !stamped && g.access.Follower == 0 && timestamp-t.micros > g.maxFuture: // A replica takes what its source has.
+		return schema.TooFarAhead(time.Duration(g.maxFuture) * time.Microsecond)
 	case t.group.isBelowFloor(tab, g, t.record, timestamp):
 		return errRewinding
 	}

@@ -32,12 +32,12 @@ func (tg *Group) summarize() *summary {
 	tg.maintenance.AddTablets(&s.load)
 	type loaded struct {
 		*tabletState
-		load int64
+		load float64
 	}
 	movable := make([]loaded, 0, s.load.Tablets)
 	for tab := range tg.all() {
 		load := tab.Meter.Expected()
-		s.busyness += float64(load)
+		s.busyness += load
 		if len(tab.Keys.End) > 0 && tg.cold(tab) {
 			s.cold = append(s.cold, tab)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/lsm/tablet"
@@ -16,7 +17,6 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/rpc/wire"
-	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/commit"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 	"github.com/terntables/tern/internal/tabletserver/update"
@@ -44,7 +44,8 @@ type Txn struct {
 	stamped bool // Its caller has taken the timestamps of its cells from Row.Now.
 	raised  bool // Row.Follow has gone beyond what the log has of a tablet's sequence.
 
-	milliseconds bool // As in wire.WriteRequest.
+	milliseconds bool            // As in wire.WriteRequest.
+	writer       schema.Follower // Likewise.
 }
 
 type opened struct {
@@ -65,7 +66,7 @@ func (tg *Group) NewTxn(table ids.Table) *Txn {
 const maxWaitingUpdates = 64
 
 func (tg *Group) beginUpdate(ctx context.Context, validity *late.Validity, row late.Row) (commit.Attempt, error) {
-	timeout := admission.MaxDelay
+	timeout := admit.Of(ctx).Patience()
 	defer tg.waitingUpdates.Add(-1)
 	if tg.waitingUpdates.Add(1) > maxWaitingUpdates && (validity == nil || validity.Place == 0) {
 		timeout = 0
@@ -73,17 +74,24 @@ func (tg *Group) beginUpdate(ctx context.Context, validity *late.Validity, row l
 	return tg.commits.Begin(ctx, validity, []late.Row{row}, timeout)
 }
 
+// waitingSince returns when a request's patience began. One that has waited with a place begins anew, or it would lose the place at its turn.
+func waitingSince(ctx context.Context, validity *late.Validity) time.Time {
+	if validity != nil && validity.Place != 0 {
+		return time.Now()
+	}
+	return time.Now().Add(admit.Of(ctx).Patience() - admit.Patience)
+}
+
 // Update returns a client's transaction on one row, which it has locked. Call end when the request is answered.
 func (tg *Group) Update(
 	ctx context.Context, table ids.Table, row []byte, validity *late.Validity, fingerprint rowlock.Fingerprint,
 ) (_ *Txn, end func(), _ error) {
-	tg.Scheduler.NoteInteractive()
 	attempt, err := tg.beginUpdate(ctx, validity, late.RowOf(table, row))
 	if err != nil {
 		return nil, nil, err
 	}
 	tx := tg.NewTxn(table)
-	tx.attempt, tx.waiter.Fingerprint = attempt, fingerprint
+	tx.attempt, tx.waiter.Fingerprint, tx.waiter.Began = attempt, fingerprint, waitingSince(ctx, validity)
 	end = func() {
 		tx.Close()
 		attempt.Turn.Leave()
@@ -158,11 +166,11 @@ type Row struct {
 	opened
 }
 
-// Row returns one of the locked rows, or errs.NotServing.
+// Row returns one of the locked rows, or errs.NotServing. It refuses one that the transaction may not write.
 func (tx *Txn) Row(key []byte) (Row, error) {
 	for tab, o := range tx.opened {
 		if tab.Keys.Contains(key) {
-			return Row{key, tx, tab, o}, nil
+			return Row{key, tx, tab, o}, o.gate.access.CheckWrite(tx.writer)
 		}
 	}
 	return Row{}, tx.group.notServing()
@@ -243,12 +251,12 @@ func (r Row) now() (micros int64, sequenced bool) {
 // durable. With no cells it waits until what was read can be trusted. It is called once.
 func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
 	tg := tx.group
+	size := 0
 	if len(cells) > 0 {
-		size := 0
 		for i := range cells {
 			size += cells[i].Size()
 		}
-		release, err := tg.admit(ctx, size, admission.MaxDelay)
+		release, err := tg.claimRoom(tx.table, size)
 		if err != nil {
 			return err
 		}
@@ -259,7 +267,7 @@ func (tx *Txn) Commit(ctx context.Context, cells []cell.Cell) error {
 	if err != nil && !errs.KindOf(err).Final() {
 		return err
 	}
-	if unsure := tg.awaitDurable(ctx, max(pos, tx.seen), pos != 0); unsure != nil {
+	if unsure := tg.awaitDurable(ctx, max(pos, tx.seen), pos != 0, size); unsure != nil {
 		return unsure
 	}
 	return err
@@ -286,7 +294,7 @@ func (tx *Txn) append(ctx context.Context, cells []cell.Cell) (ids.Position, err
 	if err := tx.gather(ctx, cells); err != nil {
 		return 0, err
 	}
-	for _, refusal := range tg.awaitThrottles(ctx, rec, tg.admission.Timeout) {
+	for _, refusal := range tg.throttled(rec) {
 		return 0, refusal // It cannot be divided.
 	}
 	pos, err := rec.commit(tx.attempt)

@@ -6,17 +6,17 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/observe/slowlog"
+	"github.com/terntables/tern/internal/observe/top"
 	"github.com/terntables/tern/internal/rpc/wire"
-	"github.com/terntables/tern/internal/tabletserver/tabletgroup/admission"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/commit"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/rowlock"
 )
@@ -31,11 +31,11 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	if err := w.cells.OpenWrite(request.Cells); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed write: %w", err)
 	}
-	if n := w.cells.Len(); n > cell.MaxMutations {
+	// A follower must write at once all that one batch of its source's log has done to a row.
+	if n := w.cells.Len(); n > cell.MaxMutations && (request.Follower == 0 || len(request.Entries) != 1) {
 		return nil, errs.New(errs.Invalid, "the write has %d mutations: send at most %d at once", n, cell.MaxMutations)
 	}
-	tg.scheduleWrite(ctx, request.Table, w.cells.Len(), admission.MaxDelay)
-	release, err := tg.admit(ctx, w.cells.Size(), admission.MaxDelay)
+	release, err := tg.claimRoom(request.Table, w.cells.Size())
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	if request.Validity != nil && w.cells.Size() > rowlock.LargeCallBytes { // Its frame may be small, but it holds room here.
 		request.Validity.Patient = false
 	}
-	attempt, err := tg.commits.Begin(ctx, request.Validity, w.rows, admission.MaxDelay)
+	attempt, err := tg.commits.Begin(ctx, request.Validity, w.rows, admit.Of(ctx).Patience())
 	slowlog.Of(ctx).Spent("order")
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	defer attempt.Turn.Leave()
 	w.time, w.closed = tg.writeTime(), tg.closedIn(w.table)
 
-	last, err := w.commitPlain(ctx, func() bool { return false }, tg.admission.Timeout, func() (ids.Position, error) { return w.record.commit(attempt) })
+	last, err := w.commitPlain(func() bool { return false }, func() (ids.Position, error) { return w.record.commit(attempt) })
 	if err != nil {
 		return nil, err
 	}
@@ -62,14 +62,14 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 		txns := make([]*Txn, len(rows))
 		for i := range txns {
 			txns[i] = tg.NewTxn(w.table)
-			txns[i].attempt, txns[i].waiter.CallBytes = attempt, w.cells.Size()
+			txns[i].attempt, txns[i].waiter.CallBytes, txns[i].waiter.Began = attempt, w.cells.Size(), waitingSince(ctx, request.Validity)
 			txns[i].waiter.Fingerprint = func() uint64 { return w.fingerprint(rows[i][0]) }
 			defer txns[i].Close()
 		}
 		locked := ctx
 		if last != 0 { // Those entries may be other callers', and must not wait long for these.
 			var cancel context.CancelFunc
-			locked, cancel = context.WithTimeout(ctx, admission.MaxDelay)
+			locked, cancel = context.WithTimeout(ctx, admit.Patience)
 			defer cancel()
 		}
 		last = max(last, w.commitLockedRows(locked, txns, rows))
@@ -77,8 +77,11 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 	}
 	attempt.Turn.Pass()
 	// Even a refusal may rest on a schema that has been replaced along with this server.
-	if err := tg.awaitDurable(ctx, last, last != 0); err != nil {
+	if err := tg.awaitDurable(ctx, last, last != 0, w.cells.Size()); err != nil {
 		return nil, err
+	}
+	if last != 0 {
+		slowlog.Of(ctx).Did(top.Work{Writes: float64(w.cells.Len())})
 	}
 	reply := w.reply()
 	reply.Logged = wire.LogMark{Writer: tg.Owner.Incarnation, Position: last}
@@ -88,8 +91,8 @@ func (tg *Group) Write(ctx context.Context, request *wire.WriteRequest) (*wire.W
 // commitPlain logs, as one record, all the entries that need no row lock. It returns zero if there are none.
 //
 // sift is called whenever the entries have been classified, and reports whether it has left more of them out.
-// Throttles may take the time that patience gives. step commits w.record, and may return commit.ErrOutdated.
-func (w *write) commitPlain(ctx context.Context, sift func() bool, patience func() time.Duration, step func() (ids.Position, error)) (ids.Position, error) {
+// step commits w.record, and may return commit.ErrOutdated.
+func (w *write) commitPlain(sift func() bool, step func() (ids.Position, error)) (ids.Position, error) {
 	for paced := false; ; {
 		if w.classify(); sift() {
 			continue
@@ -98,7 +101,7 @@ func (w *write) commitPlain(ctx context.Context, sift func() bool, patience func
 			return 0, nil
 		}
 		if !paced {
-			if paced, w.pushedBack = true, w.group.awaitThrottles(ctx, &w.record, patience); w.pushedBack != nil {
+			if paced, w.pushedBack = true, w.group.throttled(&w.record); w.pushedBack != nil {
 				continue
 			}
 		}
@@ -153,7 +156,7 @@ func (w *write) commitLocked(ctx context.Context, tx *Txn, entries []*entry) (id
 			w.cells.Cell(i, &cells[len(cells)-1])
 		}
 	}
-	tx.milliseconds = entries[0].milliseconds
+	tx.milliseconds, tx.writer = entries[0].milliseconds, w.writer
 	return tx.append(ctx, cells)
 }
 
@@ -171,18 +174,19 @@ func (w *write) fingerprint(e *entry) uint64 {
 }
 
 // awaitDurable waits until the records up to pos are durable, and it is proven that
-// the group was not fenced. If the caller wrote one of them, that is the proof.
-func (tg *Group) awaitDurable(ctx context.Context, pos ids.Position, wrote bool) error {
+// the group was not fenced. If the caller wrote one of them, of so many bytes, that is the proof.
+func (tg *Group) awaitDurable(ctx context.Context, pos ids.Position, wrote bool, bytes int) error {
 	trace := slowlog.Of(ctx)
 	trace.Spent("apply")
 	defer trace.Spent("log")
 	if !wrote {
+		admit.Of(ctx).Pause()
 		return tg.commits.AwaitConfirmed(ctx, pos)
 	}
-	began := time.Now()
+	admit.Of(ctx).Logged(bytes)
 	err := tg.commits.AwaitDurable(ctx, pos)
 	if err == nil {
-		tg.maintenance.Committed(time.Since(began))
+		tg.maintenance.Committed()
 	}
 	return err
 }

@@ -31,6 +31,7 @@ const (
 	schedulesToTry = 2048
 	// controlSchedules are enough to show that schedules do not fail by themselves.
 	controlSchedules = 30
+	controlsAtOnce   = 8
 	// coresPerMutant is about as many as a build keeps busy, and building takes most of the time.
 	coresPerMutant = 4
 	controlName    = "none"
@@ -89,23 +90,41 @@ var seededRuntime = sync.OnceValues(func() (string, error) {
 	return strings.TrimSpace(string(path)), err
 })
 
-// control requires that the tests pass when there is no bug to catch.
-func control() error {
+// control requires that the tests pass when there is no bug to catch. Each has a process, since one uses only a core.
+func control() (err error) {
 	overlay, err := seededRuntime()
 	if err != nil {
 		return err
+	}
+	folder, err := os.MkdirTemp("", "tern-mutant-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(folder)) }()
+	program := filepath.Join(folder, "sim.test")
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", overlay, "-o", program, "./test/sim").CombinedOutput(); err != nil {
+		return fmt.Errorf("the tests do not build: %w\n%s", err, out)
 	}
 	var tests []string
 	for _, m := range mutants {
 		tests = append(tests, m.caughtBy...)
 	}
-	pattern := "^(" + strings.Join(tests, "|") + ")$"
-	run := exec.Command("go", "test", "-overlay", overlay, "./test/sim", "-run", pattern,
-		"-failfast", "-timeout", hangLimit, "-runs", fmt.Sprint(controlSchedules))
-	if out, err := run.CombinedOutput(); err != nil {
-		return fmt.Errorf("the tests fail with no bug planted: %w\n%s", err, out)
+	slices.Sort(tests)
+	var running errgroup.Group
+	running.SetLimit(controlsAtOnce)
+	for _, test := range slices.Compact(tests) {
+		running.Go(func() error {
+			if out, err := runTest(program, test, controlSchedules); err != nil {
+				return fmt.Errorf("%s fails with no bug planted: %w\n%s", test, err, out)
+			}
+			return nil
+		})
 	}
-	return nil
+	return running.Wait()
+}
+
+func runTest(program, test string, schedules int) ([]byte, error) {
+	return exec.Command(program, "-test.run", "^"+test+"$", "-test.failfast", "-test.timeout", hangLimit, "-runs", fmt.Sprint(schedules)).CombinedOutput()
 }
 
 func (m mutant) try(report *strings.Builder) (err error) {
@@ -119,7 +138,7 @@ func (m mutant) try(report *strings.Builder) (err error) {
 		return err
 	}
 	for _, test := range m.caughtBy {
-		out, err := exec.Command(tests, "-test.run", "^"+test+"$", "-test.failfast", "-test.timeout", hangLimit, "-runs", fmt.Sprint(schedulesToTry)).CombinedOutput()
+		out, err := runTest(tests, test, schedulesToTry)
 		if err == nil {
 			return fmt.Errorf("%s does not catch it", test)
 		}

@@ -15,6 +15,9 @@ const (
 	oracle    = "TestExpiryUnderRandomClocks"
 	twoSyncs  = "TestTheAnswerToAWriteComesAfterTwoSyncs"
 
+	lostAnswer  = "TestAWriteWhoseAnswerIsLostIsAppliedOnce"
+	exactCounts = "TestCountsAreExactThoughAnswersAreLostAndConnectionsReset"
+
 	journalLoss  = "TestWhatAJournalHasLostIsWaitedFor"
 	lostRelay    = "TestALostRelayCostsLessThanASecondAndAppliesNothingTwice"
 	relayedLate  = "TestAKilledWritersRelayedWriteUndoesNobodysNext"
@@ -24,9 +27,115 @@ const (
 
 var mutants = []mutant{
 	{
+		"repeat a window's drops after its writes", "internal/client/replica/windows.go",
+		"len(w.dropped) > 0 && !at.Dropped", "len(w.dropped) > 0",
+		[]string{"TestAWindowThatIsAppliedAgainDestroysNothingAndTakesNoRowBack"},
+	},
+	{
+		"apply the changes of a later version at once", "internal/client/replica/net.go",
+		"case c.Version > v.known:", "case false:",
+		[]string{"TestAReplicaChangesItsFamiliesBetweenTheSameWritesAsItsSource"},
+	},
+	{
+		"take a source's offsets before their rows", "internal/client/replica/windows.go",
+		"return p.at.After >= g.Now || ", "return g.table.Version == p.at.Known || p.at.After >= g.Now || ",
+		[]string{"TestABridgeThatIsStartedAfterAPromotionSkipsNoMessage"},
+	},
+	{
+		"let any follower write", "internal/model/schema/replica.go",
+		"case by == a.Follower && !a.ReadOnly:", "case by != 0 || by == a.Follower && !a.ReadOnly:",
+		[]string{"TestAReplacedFollowersWriteIsRefused"},
+	},
+	{
+		"list the logs before the round is stored", "internal/master/streams/rounds.go",
+		"stored, err := r.store(ctx)\n\tif err != nil {\n\t\treturn err\n\t}\n\tlogs, err := r.listLogs(ctx)",
+		"logs, err := r.listLogs(ctx)\n\tif err != nil {\n\t\treturn err\n\t}\n\tstored, err := r.store(ctx)",
+		[]string{"TestAServerThatJoinsWhileARoundIsStoredIsInThatRound"},
+	},
+	{
+		"alter the tablets before a round has had their stream", "internal/master/streams/streams.go",
+		"discard its records.\n\tif _, err := m.rounds.complete(ctx)", "\n\tif err := ctx.Err()",
+		[]string{"TestARoundFromBeforeAStreamDiscardsNoneOfItsChanges"},
+	},
+	{
+		"go on from the last round in a new timeline", "internal/meta/registry/streams.go",
+		"round.Through = round.Ceiling", "_ = round",
+		[]string{"TestNoStampFallsBelowAWatermarkThatTheMastersHaveLost"},
+	},
+	{
+		"leave sealed logs out of the rounds", "internal/master/streams/rounds.go",
+		"} else if !in.Drained {", "} else if false {",
+		[]string{"TestAChangeIsReadWithinASecondAndAHalfAndFiveAfterAKill", "TestStreamSchedules"},
+	},
+	{
+		"keep a stream through an accepted loss", "internal/meta/registry/streams.go",
+		`err == nil && s.Broken == ""`, "false",
+		[]string{"TestAnAcceptedLossEndsEveryStreamWithAnError"},
+	},
+	{
+		"keep a stream through a recovery from old records", "internal/meta/registry/streams.go",
+		"r.FromBeforeALoss(uint64(s.ID))", "false",
+		[]string{"TestAnAcceptedLossEndsEveryStreamWithAnError"},
+	},
+	{
+		"let a late reader skip to the oldest change", "internal/client/changes/changes.go",
+		"case at.After < oldest-1:", "case at.After < oldest-1:\n\t\tat.After = oldest - 1\n\tcase false:",
+		[]string{"TestAReaderThatIsTooLateGetsAnErrorAndNoGap"},
+	},
+	{
+		"read a window across two generations", "internal/client/changes/changes.go",
+		"through = min(through, later.From-1)", "_ = later",
+		[]string{"TestStreamSchedules"},
+	},
+	{
 		"skip the fsync", "internal/storage/store/appender.go",
 		"a.file.Sync()", "nil",
 		[]string{twoSyncs, schedules},
+	},
+	{
+		"publish the rest of a trimmed batch", "internal/tabletserver/publish/sealed.go",
+		"case record.Batch != whole:", "case whole < 0:",
+		[]string{"TestTheRestOfATrimmedBatchDoesNotReplaceItsPieces"},
+	},
+	{
+		"keep a batch open when a tablet comes back", "internal/tabletserver/publish/batches.go",
+		"b.open = false", "b.open = b.open && len(b.held) > 0 && stamp-b.held[len(b.held)-1].name < 100",
+		[]string{"TestARowsChangesStayInOrderWhereverItsTabletGoes"},
+	},
+	{
+		"replay a log without its stamps", "internal/tabletserver/tabletgroup/recovery/recovery.go",
+		"r.Next.RaiseStamp(editSet.Stamp)", "",
+		[]string{"TestARowsChangesStayInOrderWhereverItsTabletGoes"},
+	},
+	{
+		"trim a log that is not published", "internal/tabletserver/publish/batches.go",
+		"return min(flushed, b.held[0].first-1)", "return flushed",
+		[]string{"TestALogIsKeptUntilItIsPublishedThoughNoTabletNeedsIt"},
+	},
+	{
+		"forget a log that is not published", "internal/master/filegc/collector.go",
+		"} else if awaits {", "} else if awaits && false {",
+		[]string{"TestALogIsKeptUntilItIsPublishedThoughNoTabletNeedsIt"},
+	},
+	{
+		"cut short a log that a stream needs", "internal/master/servermgr/unused.go",
+		"(err != nil || awaits)", "err != nil && awaits",
+		[]string{"TestALogThatAStreamNeedsStaysInDoubt"},
+	},
+	{
+		"replay what is held for a stream", "internal/master/assign/assign.go",
+		"|| s.Flushed ", "",
+		[]string{"TestARecoveryDoesNotReadWhatIsHeldOnlyForAStream"},
+	},
+	{
+		"serve a tablet whose drop is in no log", "internal/tabletserver/tabletgroup/adapter.go",
+		"g.tg.logDrops(g.tg.statesOf(batch)) != nil", "false",
+		[]string{"TestADropThatWasCommittedIsLoggedByTheNextOwner"},
+	},
+	{
+		"let go of the stamp of a drop", "internal/tabletserver/tabletgroup/streameddrop.go",
+		"return min(flushed, tg.uncleared[0]-1)", "return flushed",
+		[]string{"TestADropThatIsLoggedTwiceUndoesNoWrite"},
 	},
 	{
 		"ship a tablet whose gate is shut", "internal/tabletserver/tabletgroup/offsite.go",
@@ -131,7 +240,12 @@ var mutants = []mutant{
 	},
 	{
 		"skip the read confirmation", "internal/tabletserver/tabletgroup/read.go",
-		"s.group.confirmed(ctx, s.confirmation)", "nil",
+		"s.group.confirmed(ctx, s.confirmation)", "error(nil)",
+		[]string{fencing},
+	},
+	{
+		"skip the confirmation of gets that share a call", "internal/tabletserver/tabletgroup/bykey.go",
+		"r.group.confirmed(ctx, r.confirmation)", "nil",
 		[]string{fencing},
 	},
 	{
@@ -220,9 +334,49 @@ var mutants = []mutant{
 		[]string{"TestAChangeThatHasEndedAsUnknownUndoesNobodysNext"},
 	},
 	{
+		"take a question that was not sent for a refusal", "internal/rpc/late/once/copies.go",
+		"c.forgotten = c.forgotten ||", "c.lost = c.lost && a != Declined && a != Forgotten\nc.forgotten = c.forgotten ||",
+		[]string{lostAnswer},
+	},
+	{
+		"refuse a name that has been applied", "internal/rpc/late/once/memory.go",
+		"if _, settled := m.find(name); settled {", "if _, settled := m.find(name); settled && false {",
+		[]string{lostAnswer, exactCounts},
+	},
+	{
+		"refuse a name that is at work", "internal/rpc/late/once/memory.go",
+		"if _, running := m.running[name]; running {", "if _, running := m.running[name]; running && false {",
+		[]string{lostAnswer},
+	},
+	{
+		"apply a name that has been refused", "internal/rpc/late/once/memory.go",
+		"m.keep(c.token, name, o)", "if o.err == nil {\nm.keep(c.token, name, o)\n}",
+		[]string{"TestARequestThatComesAfterItsNameWasRefusedIsNotApplied"},
+	},
+	{
+		"refuse the names of an earlier process", "internal/rpc/late/once/memory.go",
+		"if bootID != m.bootID {", "if false {",
+		[]string{lostAnswer},
+	},
+	{
+		"refuse a name that has been forgotten", "internal/rpc/late/once/memory.go",
+		"if pageOf(name.Until) < m.kept {", "if false {",
+		[]string{"TestAWriteThatItsOwnerHasForgottenIsUnknown"},
+	},
+	{
 		"apply what a fenced gateway has sent", "internal/rpc/late/guard.go",
 		"case t.Gateway != 0 && !g.runs(t.Gateway):", "case false:",
 		[]string{"TestTheReceiverRefusesWhatAFencedGatewayHasSent"},
+	},
+	{
+		"survey only the volumes that are listed whole", "internal/master/filegc/collector.go",
+		"return listed || span.ListsAll", "return listed && false || span.ListsAll",
+		[]string{"TestASiftedRoundListsLittleAndStillFindsGarbageAndLosses"},
+	},
+	{
+		"keep an old sieve for good", "internal/master/filegc/collector.go",
+		"if next != nil {", "if false {",
+		[]string{"TestASiftedRoundListsLittleAndStillFindsGarbageAndLosses"},
 	},
 	{
 		"collect while a backup is taken", "internal/master/filegc/collector.go",
@@ -230,9 +384,44 @@ var mutants = []mutant{
 		[]string{"TestABackupBehindTheCollectorsBackKeepsItsFiles"},
 	},
 	{
-		"leave compacted bytes in a shared file", "internal/master/filegc/collector.go",
-		"if compacted && needed.coverage.Deserted(", "if false && compacted && needed.coverage.Deserted(",
+		"leave compacted bytes in a shared file", "internal/master/filegc/purge.go",
+		"!own && needed.coverage.Deserted(", "false && needed.coverage.Deserted(",
 		[]string{"TestBugACompactionLeavesDeletedBytesInASharedFile"},
+	},
+	{
+		"erase only the files of the rows' own tablets", "internal/master/filegc/purge.go",
+		"case own && !p.own.Whole(f, size-storefmt.TrailerBytes),", "case own && !p.own.Whole(f, 0),",
+		[]string{"TestErasureFindsRowsInAFileThatOnlyOtherTabletsUse"},
+	},
+	{
+		"erase only the files that pass the sieve", "internal/master/filegc/purge.go",
+		"if p.searches == 0 {", "if false {",
+		[]string{"TestErasureFindsWhatTheSieveKeepsBackAndListsLittle"},
+	},
+	{
+		"call rows erased before their files are deleted", "internal/master/filegc/purge.go",
+		"case len(p.files) > 0:", "case false:",
+		[]string{"TestErasureSchedules"},
+	},
+	{
+		"call rows erased that are in a log", "internal/master/erasure/logs.go",
+		"return name.Log().Group == ids.DataGroup &&", "return false &&",
+		[]string{"TestDroppedRowsLeaveInAWeekWithNobodyAsking"},
+	},
+	{
+		"overlook a storage node that is down", "internal/storage/replication/delete.go",
+		"err != nil && !n.Forgotten() {", "err != nil && false {",
+		[]string{"TestRowsAreNotCalledErasedWhileAStorageNodeThatIsDownMayHaveThem"},
+	},
+	{
+		"erase only the drops that are on record", "internal/master/droplog/tidy.go",
+		"return !table.BeganEmpty ||", "return false ||",
+		[]string{"TestDropsThatHaveNoRecordAreErasedToo"},
+	},
+	{
+		"acknowledge a drop whose record is not complete", "internal/master/droplog/droplog.go",
+		"if err := l.save(ctx, e); err != nil { // Tidy", "if err := l.save(ctx, e); false { // Tidy",
+		[]string{"TestBugADropIsAcknowledgedOnlyOnceItsRecordIsComplete"},
 	},
 	{
 		"copy from what has been deleted", "internal/master/tables/backups.go",
@@ -348,7 +537,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a relayed write land over a later one", "internal/tabletserver/tabletgroup/commit/terms.go",
-		" && p.history.AddShare(&p.queue, terms, came, rows)", "",
+		"!p.history.AddShare(&p.queue, terms, came, rows)", "false",
 		[]string{relayedLate},
 	},
 	{
@@ -362,13 +551,13 @@ var mutants = []mutant{
 		[]string{"TestARelayedWriteCannotLandOnceItsCallHasReturned"},
 	},
 	{
-		"return a relayed write that can still land", "internal/client/relayed.go",
-		"c.outlast(p.write.ctx, p.server.Addr, attempt, unknown)", "",
+		"return a relayed write that can still land", "internal/client/shares.go",
+		"time.Until(c.parts[i].via.relaying.Ends)", "0",
 		[]string{"TestARelayedWriteCannotLandOnceItsCallHasReturned"},
 	},
 	{
 		"relay a write that must call another off", "internal/client/relays.go",
-		"m.sender.Settled()", "true",
+		" && !m.sender.Settled()", " && false",
 		[]string{"TestARelayedWriteCannotLandOnceItsCallHasReturned"},
 	},
 	{
@@ -378,43 +567,38 @@ var mutants = []mutant{
 	},
 	{
 		"acknowledge a share with an entry that failed", "internal/tabletserver/tabletgroup/relayed.go",
-		"return e.err != nil || len(w.locked)", "return len(w.locked)",
+		"if e.err != nil || len(w.locked)", "if len(w.locked)",
 		[]string{relayedOrder},
 	},
 	{
-		"resend what a lost relay had", "internal/client/relayed.go",
-		"err != nil && errs.KindOf(err).Refused()", "true",
+		"give a new name to what a lost relay had", "internal/client/shares.go",
+		"Heard(once.AnswerOf(f.Error))", "Heard(max(once.AnswerOf(f.Error), once.Declined))",
 		[]string{lostRelay},
 	},
 	{
-		"call a delivery refused that got no answer", "internal/tabletserver/relay/delivery.go",
-		"if errs.KindOf(err).Refused() {", "if errs.KindOf(err) != errs.Corrupt {",
+		"call a delivery declined that got no answer", "internal/tabletserver/relay/delivery.go",
+		"return receiptOf(err, len(d.shares))", "return receiptOf(errUnreached, len(d.shares))",
 		[]string{lostRelay},
 	},
 	{
-		"call a share refused without cancelling it", "internal/tabletserver/relay/receiver.go",
-		"Cancel(ctx, request.BootID, request.Share)", "Cancel(ctx, request.BootID, late.Name{})",
-		[]string{"TestARelayedWriteThatIsRefusedNeverLands"},
-	},
-	{
-		"relay a gateway's write as if its caller still waited", "internal/client/relayed.go",
-		"relaying.Wanted = wanted", "_ = wanted",
-		[]string{"TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease"},
-	},
-	{
-		"relay all of a gateway's callers as one sender", "internal/client/relayed.go",
-		"p.via.sender = w.caller.id", "",
-		[]string{"TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease"},
-	},
-	{
-		"call a forgotten share refused", "internal/tabletserver/relay/receiver.go",
-		"request.Share.Until > forgotten", "forgotten >= 0",
+		"believe one copy's refusal while another is unanswered", "internal/client/shares.go",
+		"step := p.via.copies.Next();", "step := map[bool]once.Step{true: once.Rename, false: p.via.copies.Next()}[f.Error.Kind.Refused()];",
 		[]string{relayedDoubt},
 	},
 	{
-		"answer for the shares of an earlier process", "internal/rpc/late/relayed.go",
-		"bootID != g.bootID", "bootID == 0",
-		[]string{relayedDoubt},
+		"apply every copy of a share", "internal/tabletserver/relay/receiver.go",
+		"repeated = append(repeated, i)", "first[i] = true",
+		[]string{"TestALateCopyOfAShareDoesNothing"},
+	},
+	{
+		"relay a gateway's write as if its caller still waited", "internal/client/shares.go",
+		"relaying.Wanted = p.via.wanted", "",
+		[]string{"TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease"},
+	},
+	{
+		"relay all of a gateway's callers as one sender", "internal/client/shares.go",
+		"p.via.sender = of.caller.id", "",
+		[]string{"TestARelayedWriteOfAGatewayNeedsItsCallerAndItsLease"},
 	},
 	{
 		"believe a relay that has not heard from a storage node", "internal/storage/wal/carried.go",

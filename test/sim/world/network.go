@@ -132,6 +132,21 @@ func (h *Host) Callees() (callees []*Host) {
 	return callees
 }
 
+// Connections counts those that the host has accepted, and that neither end has closed.
+func (h *Host) Connections() (open int) {
+	h.world.mu.Lock()
+	defer h.world.mu.Unlock()
+	if h.process == nil {
+		return 0
+	}
+	for _, c := range h.process.conns {
+		if !c.dialled && !c.closed && !c.peer.closed {
+			open++
+		}
+	}
+	return open
+}
+
 // conn is one end of a connection. Sending never waits.
 type conn struct {
 	process *Process

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -41,14 +42,14 @@ type Bigtable struct {
 
 // DialBigtable returns a store for a table whose rows have the given columns, with one connection
 // for each of addrs. The instance is given by its ID.
-func DialBigtable(addrs []string, credentials tern.Credentials, instance, table string, columns []string) (*Bigtable, error) {
+func DialBigtable(addrs []string, credentials tern.Credentials, instance, table string, columns []string, options ...grpc.DialOption) (*Bigtable, error) {
 	b := &Bigtable{table: "projects/bench/instances/" + instance + "/tables/" + table, columns: columns}
 	b.buffers.New = func() any { return new(message) }
 	for _, addr := range addrs {
-		conn, err := DialGateway(addr, credentials,
+		conn, err := DialGateway(addr, credentials, append(slices.Clip(options),
 			grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
 			grpc.WithReadBufferSize(socketBytes), grpc.WithWriteBufferSize(socketBytes),
-			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rawCodec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)))
+			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rawCodec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)))...)
 		if err != nil {
 			b.Close()
 			return nil, fmt.Errorf("dialling the Bigtable API at %s: %w", addr, err)

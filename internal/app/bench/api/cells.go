@@ -167,6 +167,9 @@ func (b *BigtableCells) client() btpb.BigtableClient {
 
 // Write implements Cells.
 func (b *BigtableCells) Write(ctx context.Context, cells []cell.Cell) error {
+	if len(cells) == 0 { // The protocol has no empty write.
+		return nil
+	}
 	var entries []*btpb.MutateRowsRequest_Entry
 	for i, c := range cells {
 		if i == 0 || !bytes.Equal(cells[i-1].Row, c.Row) {

@@ -69,9 +69,29 @@ func (f *fields) next() bool {
 	return true
 }
 
+// cut returns the bytes of the first field and what follows, if it has this number and under 16 KiB. Otherwise it returns nil and m.
+func (m message) cut(number byte) (field, rest message) {
+	if len(m) < 2 || m[0] != number<<3|byte(protowire.BytesType) {
+		return nil, m
+	}
+	from, size := 2, int(m[1])
+	if size >= 0x80 {
+		if len(m) < 3 || m[2] >= 0x80 {
+			return nil, m
+		}
+		from, size = 3, size&0x7f|int(m[2])<<7
+	}
+	if size += from; size > len(m) {
+		return nil, m
+	}
+	return m[from:size:size], m[size:]
+}
+
+// wrapperValue is the one field of a StringValue or a BytesValue.
+const wrapperValue = 1
+
 // unwrap returns the content of a StringValue or a BytesValue. It is never nil.
 func (m message) unwrap() ([]byte, error) {
-	const wrapperValue = 1
 	value, f := []byte{}, fields{rest: m}
 	for f.next() {
 		if f.number == wrapperValue && f.bytes != nil {

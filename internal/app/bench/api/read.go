@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/terntables/tern/internal/app/bench/fleet"
 	"github.com/terntables/tern/internal/base/backoff"
@@ -15,8 +16,8 @@ import (
 
 // Field numbers of ReadRowsRequest, ReadRowsResponse and what is in them.
 const (
-	readTable, readRows            = 1, 2
-	rowsRange                      = 2
+	readTable, readRows, readLimit = 1, 2, 4
+	rowsKey, rowsRange             = 1, 2
 	rangeStartClosed, rangeEndOpen = 1, 3
 
 	readChunk                                             = 1
@@ -24,37 +25,39 @@ const (
 	chunkValue, chunkValueSize, chunkReset, chunkCommit   = 6, 7, 8, 9
 )
 
-// Scan implements load.Store. As stock clients do, it resumes a broken scan after its last whole row.
-// The protocol does not tell of files.
+// Scan implements load.Store. The protocol does not tell of files.
 func (b *Bigtable) Scan(ctx context.Context, start, end []byte, check *fleet.Check) (files int, err error) {
+	return 0, b.read(ctx, &rowMerger{check: check, resume: slices.Clone(start)}, func(resume []byte) message {
+		bounds := withBytes(withBytes(nil, rangeStartClosed, resume), rangeEndOpen, end)
+		return withBytes(withBytes(nil, readTable, b.table), readRows, withBytes(nil, rowsRange, bounds))
+	})
+}
+
+// read resumes a broken answer after its last whole row, as stock clients do. A nil request says that nothing is left.
+func (b *Bigtable) read(ctx context.Context, rows *rowMerger, requestFrom func(resume []byte) message) error {
 	var wait backoff.Backoff
-	rows := rowMerger{check: check, resume: slices.Clone(start)}
-	for {
-		bounds := withBytes(withBytes(nil, rangeStartClosed, rows.resume), rangeEndOpen, end)
-		request := withBytes(withBytes(nil, readTable, b.table), readRows, withBytes(nil, rowsRange, bounds))
-		if err = b.call(ctx, readRowsMethod, request, rows.takeResponse); !isRetryable(status.Code(err)) {
-			break
+	for request := requestFrom(rows.resume); request != nil; request = requestFrom(rows.resume) {
+		err := b.call(ctx, readRowsMethod, request, rows.takeResponse)
+		if err == nil && len(rows.cells) > 0 {
+			return fmt.Errorf("%w: row %s was never committed", fleet.ErrWrong, keys.Quote(rows.key))
+		} else if !isRetryable(status.Code(err)) {
+			return err
 		}
 		rows.cells = rows.cells[:0]
 		_ = backoff.Sleep(ctx, retryDelay(status.Convert(err))) // The next wait sees if ctx has ended.
 		if ended := wait.Wait(ctx); ended != nil {
-			return 0, gaveUp(err, ended)
+			return gaveUp(err, ended)
 		}
 	}
-	if err != nil {
-		return 0, err
-	}
-	if len(rows.cells) > 0 {
-		return 0, fmt.Errorf("%w: row %s was never committed", fleet.ErrWrong, keys.Quote(rows.key))
-	}
-	return 0, nil
+	return nil
 }
 
 // rowMerger puts chunks together, and shows a row to check once it is committed.
 type rowMerger struct {
-	check  *fleet.Check
+	check  Checker
 	resume []byte // The first key that may still come.
 	key    []byte
+	family string  // That of the last cell that check was shown.
 	cells  []chunk // Of the open row, with what each left out filled in. Empty between rows.
 }
 
@@ -67,15 +70,22 @@ type chunk struct {
 
 func (r *rowMerger) takeResponse(response *message) error {
 	f := fields{rest: *response}
-	for f.next() {
-		if f.number != readChunk {
-			continue
+	for {
+		encoded, rest := f.rest.cut(readChunk)
+		if f.rest = rest; encoded == nil {
+			if !f.next() {
+				break
+			} else if encoded = f.bytes; f.number != readChunk {
+				continue
+			}
 		}
-		var c chunk
-		if err := c.parse(f.bytes); err != nil {
-			return err
+		r.cells = append(r.cells, chunk{})
+		if c := &r.cells[len(r.cells)-1]; !c.parseUsual(encoded) {
+			if err := c.parse(encoded); err != nil {
+				return err
+			}
 		}
-		if err := r.takeChunk(&c); err != nil {
+		if err := r.takeChunk(); err != nil {
 			return err
 		}
 	}
@@ -85,7 +95,37 @@ func (r *rowMerger) takeResponse(response *message) error {
 	return f.err
 }
 
+// parseUsual is parse for a whole cell whose fields are short and in order. It reports false for any other chunk.
+// A scan's wait includes this, and parse would take longer than the cluster does to answer.
+func (c *chunk) parseUsual(m message) bool {
+	var family, qualifier, beyond message
+	c.key, m = m.cut(chunkKey)
+	if family, m = m.cut(chunkFamily); family != nil {
+		if c.family, beyond = family.cut(wrapperValue); c.family == nil || len(beyond) > 0 {
+			return false
+		}
+	}
+	if qualifier, m = m.cut(chunkQualifier); qualifier != nil {
+		if c.qualifier, beyond = qualifier.cut(wrapperValue); len(beyond) > 0 {
+			return false
+		} else if c.qualifier == nil {
+			c.qualifier = qualifier
+		}
+	}
+	if len(m) > 0 && m[0] == chunkTimestamp<<3 {
+		micros, n := protowire.ConsumeVarint(m[1:])
+		if n < 0 {
+			return false
+		}
+		c.micros, m = int64(micros), m[1+n:]
+	}
+	c.value, m = m.cut(chunkValue)
+	c.commit = len(m) == 2 && m[0] == chunkCommit<<3 && m[1] == 1
+	return c.commit || len(m) == 0
+}
+
 func (c *chunk) parse(m message) (err error) {
+	*c = chunk{}
 	f := fields{rest: m}
 	for err == nil && f.next() {
 		switch f.number {
@@ -110,18 +150,21 @@ func (c *chunk) parse(m message) (err error) {
 	return cmp.Or(err, f.err)
 }
 
-func (r *rowMerger) takeChunk(c *chunk) error {
-	switch last := len(r.cells) - 1; {
+// takeChunk acts on the one that has just been put at the end of r.cells.
+func (r *rowMerger) takeChunk() error {
+	last := len(r.cells) - 2
+	c := &r.cells[last+1]
+	switch {
 	case c.reset:
 		r.cells = r.cells[:0]
 		return nil
 	case last < 0:
-		r.key, r.cells = c.key, append(r.cells, *c)
+		r.key = c.key
 	case len(c.key) > 0 && string(c.key) != string(r.key):
 		return fmt.Errorf("%w: row %s began before row %s was committed", fleet.ErrWrong, keys.Quote(c.key), keys.Quote(r.key))
 	case r.cells[last].more:
 		open := &r.cells[last]
-		open.value, open.more = slices.Concat(open.value, c.value), c.more
+		open.value, open.more, r.cells = slices.Concat(open.value, c.value), c.more, r.cells[:last+1]
 	default:
 		if c.family == nil {
 			c.family = r.cells[last].family
@@ -129,14 +172,16 @@ func (r *rowMerger) takeChunk(c *chunk) error {
 		if c.qualifier == nil {
 			c.qualifier = r.cells[last].qualifier
 		}
-		r.cells = append(r.cells, *c)
 	}
 	if !c.commit {
 		return nil
 	}
 	for i := range r.cells {
 		c := &r.cells[i]
-		if err := r.check.Cell(r.key, string(c.family), c.qualifier, c.micros, c.value); err != nil {
+		if string(c.family) != r.family {
+			r.family = string(c.family)
+		}
+		if err := r.check.Cell(r.key, r.family, c.qualifier, c.micros, c.value); err != nil {
 			return err
 		}
 	}

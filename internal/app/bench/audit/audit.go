@@ -20,6 +20,8 @@ type Table struct {
 	Until int64 // The simulated time before which all readings are acknowledged.
 	// First, if not nil, returns the first of a device's readings that was written.
 	First func(fleet.Device) int64
+	// Options are for Count.
+	Options []tern.ReadOption
 }
 
 // readings returns those [from, to) of a device that must be there.
@@ -48,7 +50,7 @@ func (t *Table) Newest(ctx context.Context, device int) (files int, _ error) {
 		if err != nil {
 			return 0, err
 		}
-		right = same(row, want)
+		right = Same(row, want)
 	}
 	if !right {
 		return 0, fmt.Errorf("%w: device %d's newest row is not there", fleet.ErrWrong, device)
@@ -70,7 +72,7 @@ func (t *Table) Count(ctx context.Context, from, to int) (found int64, _ error) 
 		n++
 		return d.ID < to
 	}
-	for row, err := range t.Rows.Scan(ctx, t.keys(from, to)) {
+	for row, err := range t.Rows.Scan(ctx, t.keys(from, to), t.Options...) {
 		if err != nil {
 			return found, fmt.Errorf("reading devices %d to %d: %w", from, to-1, err)
 		}
@@ -78,7 +80,7 @@ func (t *Table) Count(ctx context.Context, from, to int) (found int64, _ error) 
 		for more && bytes.Compare(want.Key, row.Key) < 0 {
 			more = next()
 		}
-		if !more || !same(row, want) {
+		if !more || !Same(row, want) {
 			return found, fmt.Errorf("%w: row %s is not as it was written, or not in its place", fleet.ErrWrong, keys.Quote(row.Key))
 		}
 		found++
@@ -86,7 +88,8 @@ func (t *Table) Count(ctx context.Context, from, to int) (found int64, _ error) 
 	return found, nil
 }
 
-func same(row tern.Row, want *fleet.Row) bool {
+// Same reports whether a row is the given tidy reading.
+func Same(row tern.Row, want *fleet.Row) bool {
 	if len(row.Cells) != 1 {
 		return false
 	}

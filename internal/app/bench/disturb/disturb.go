@@ -29,11 +29,18 @@ type Report struct {
 	Kind          string        `json:"kind"`
 	What          string        `json:"what"`
 	LastedS       report.Figure `json:"lasted_s"`
-	Calm          report.Waits  `json:"calm"`
-	Disturbed     report.Waits  `json:"disturbed"`
+	Silent        bool          `json:"silent"` // Whether victims are stopped, and keep their ports open, in place of being killed.
+	Calm          Waits         `json:"calm"`
+	Disturbed     Waits         `json:"disturbed"`
 	BatchP99Ratio report.Figure `json:"batch_p99_ratio"`
 	ScanP99Ratio  report.Figure `json:"scan_p99_ratio"`
 	TabletsBackS  report.Figure `json:"tablets_back_s"`
+}
+
+// Waits are those of one half.
+type Waits struct {
+	report.Waits
+	ReadingP99 report.Figure `json:"reading_p99_ms"` // Unmeasured unless the writers time their readings.
 }
 
 // Halves runs a calm half and then a disturbed one, and notes the crew's waits in each. The
@@ -58,7 +65,7 @@ func (out *Report) Halves(crew *Crew, half time.Duration, disturb scenario.Job, 
 		out.LastedS = report.Seconds(time.Since(start))
 		return err
 	})
-	out.Calm, out.Disturbed = report.NewWaits(&calm.batches, &calm.scans), report.NewWaits(&disturbed.batches, &disturbed.scans)
+	out.Calm, out.Disturbed = calm.waits(), disturbed.waits()
 	out.BatchP99Ratio, out.ScanP99Ratio = out.Disturbed.BatchP99/out.Calm.BatchP99, out.Disturbed.ScanP99/out.Calm.ScanP99
 	return err
 }
@@ -68,6 +75,9 @@ func (out *Report) Describe(page *report.Page) {
 	page.Line(out.Kind, "%s; it lasted %v s", out.What, out.LastedS)
 	page.Line("  p99, calm and then not", "batch %v and %v ms; scan %v and %v ms",
 		out.Calm.BatchP99, out.Disturbed.BatchP99, out.Calm.ScanP99, out.Disturbed.ScanP99)
+	if out.Disturbed.ReadingP99.Known() {
+		page.Line("", "reading %v and %v ms", out.Calm.ReadingP99, out.Disturbed.ReadingP99)
+	}
 	if out.TabletsBackS.Known() {
 		page.Line("  tablets back after", "%v s", out.TabletsBackS)
 	}
@@ -75,19 +85,35 @@ func (out *Report) Describe(page *report.Page) {
 
 // spell gathers the waits of the requests that fall due while it is open.
 type spell struct {
-	from, until    atomic.Pointer[time.Time]
-	batches, scans load.Waits
+	from, until              atomic.Pointer[time.Time]
+	batches, readings, scans load.Waits
+}
+
+func (w *spell) has(due time.Time) bool {
+	from, until := w.from.Load(), w.until.Load()
+	return from != nil && !due.Before(*from) && (until == nil || due.Before(*until))
 }
 
 func (w *spell) watch(c *Crew) {
 	into := func(waits *load.Waits) func(time.Time, time.Duration) {
 		return func(due time.Time, wait time.Duration) {
-			if from, until := w.from.Load(), w.until.Load(); from != nil && !due.Before(*from) && (until == nil || due.Before(*until)) {
+			if w.has(due) {
 				waits.Add(wait)
 			}
 		}
 	}
 	c.Writers.OnWait, c.OnWait = into(&w.batches), into(&w.scans)
+	c.Writers.ReadingsOf = func(due time.Time) *load.Waits {
+		if w.has(due) {
+			return &w.readings
+		}
+		return nil
+	}
+}
+
+func (w *spell) waits() Waits {
+	_, p99, _, _ := report.Percentiles(w.readings.Summary())
+	return Waits{report.NewWaits(&w.batches, &w.scans), p99}
 }
 
 // Pause stops a node for a time, or until ctx ends.
@@ -102,7 +128,13 @@ func Pause(ctx context.Context, rig *scenario.Rig, node string, length time.Dura
 // Kill ends some nodes together, and returns once each of their tablets has answered a read.
 func (out *Report) Kill(ctx context.Context, rig *scenario.Rig, victims []string, table string, tablets []tern.Tablet) error {
 	start := time.Now()
-	if err := parallel.Try(ctx, len(victims), victims, func(_ context.Context, name string) error { return rig.Own.Kill(name) }); err != nil {
+	end := func(_ context.Context, name string) error {
+		if out.Silent {
+			return rig.Own.Signal(name, syscall.SIGSTOP)
+		}
+		return rig.Own.Kill(name)
+	}
+	if err := parallel.Try(ctx, len(victims), victims, end); err != nil {
 		return err
 	}
 	return out.awaitTablets(ctx, rig, table, tablets, start)

@@ -44,7 +44,7 @@ func Command(connect scenario.Connect) *cobra.Command {
 		Use:   "features",
 		Short: "Time gets, reverse scans, filters and reads of extreme rows",
 		Long: `Time each kind of read by itself, through both APIs, on tables in memory and in files.
-Every answer is checked. docs/developing/workload.md lists the reads.`,
+Every answer is checked. docs/developing/workload.md has more.`,
 		Example: "  tern bench features\n  tern bench features --only 'files messy.*native'",
 	}
 	cmd.Flags().IntVar(&r.devices, "devices", 500, "devices of which the tables in files have a day; those in memory have 3")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/terntables/tern/internal/model/keys"
 )
@@ -34,13 +35,35 @@ type Check struct {
 	to      int64
 	stretch *stretch // those in this part of a Scattered device's keys.
 
-	// The answer so far. Data has, for each row, its key and then its values;
-	// sizes has the length of each of those, and micros one timestamp a row.
+	kept            // The answer so far.
+	lender *Answers // Where its memory comes from, if not nil.
+	key    []byte   // Of the last row; part of data.
+	column int      // That the next cell must be in.
+}
+
+// kept is some rows. Data has, for each, its key and then its values;
+// sizes has the length of each of those, and micros one timestamp a row.
+type kept struct {
 	data   []byte
 	sizes  []int32
 	micros []int64
-	key    []byte // Of the last row; part of data.
-	column int    // That the next cell must be in.
+}
+
+// Answers lends memory to checks from their first cell on, so that scans that only wait hold none.
+type Answers struct{ spare sync.Pool }
+
+// NewCheck returns a Check for one scan, which must be released.
+func (a *Answers) NewCheck(shape Shape) *Check {
+	c := NewCheck(shape)
+	c.lender = a
+	return c
+}
+
+// Release ends the use of a Check that came from Answers.
+func (c *Check) Release() {
+	if c.data != nil {
+		c.lender.spare.Put(&kept{c.data[:0], c.sizes[:0], c.micros[:0]})
+	}
 }
 
 // NewCheck returns a Check for rows of one shape.
@@ -119,6 +142,11 @@ func (c *Check) Cell(key []byte, family string, qualifier []byte, micros int64, 
 }
 
 func (c *Check) keep(b []byte) {
+	if c.data == nil && c.lender != nil {
+		if spare, ok := c.lender.spare.Get().(*kept); ok {
+			c.kept = *spare
+		}
+	}
 	c.data = append(c.data, b...)
 	c.sizes = append(c.sizes, int32(len(b)))
 }

@@ -40,6 +40,12 @@ func (z *Zipf) Top(n int) *Zipf {
 	return z
 }
 
+// DrawingFrom gives z other draws, with the same ranks, and returns it.
+func (z *Zipf) DrawingFrom(random *rand.Rand) *Zipf {
+	z.rand = random
+	return z
+}
+
 // Ranked returns the device that has i others above it.
 func (z *Zipf) Ranked(i int) Device { return z.ranked(uint64(i) + 1) }
 

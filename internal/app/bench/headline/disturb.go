@@ -21,13 +21,14 @@ const (
 	flood       = "flood"
 	writeFlood  = "write-flood"
 	dropRanges  = "drop-ranges"
+	erase       = "erase"
 
 	// A store stands in for one with a slow disk by running a tenth of the time.
 	stutterRun  = 5 * time.Millisecond
 	stutterStop = 9 * stutterRun
 )
 
-var disturbances = []string{freezeStore, slowDisk, killServer, stallServer, export, flood, writeFlood, dropRanges}
+var disturbances = []string{freezeStore, slowDisk, killServer, stallServer, export, flood, writeFlood, dropRanges, erase}
 
 // disturbReport adds what the other users of the cluster got.
 type disturbReport struct {
@@ -55,7 +56,7 @@ func (r *run) runDisturbed(ctx context.Context) error {
 	out := &disturbReport{ExportRowsPerS: none, AloneRowsPerS: none, OtherWritesPerS: none, DropsPerS: none, AloneCores: none, IdleShare: none}
 	out.Kind, out.TabletsBackS = r.disturb, none
 	r.record.disturb = out
-	harm := map[string]scenario.Job{freezeStore: r.freezeStore, slowDisk: r.stutterStore, export: r.export, flood: r.flood}[r.disturb]
+	harm := map[string]scenario.Job{freezeStore: r.freezeStore, slowDisk: r.stutterStore, export: r.export, flood: r.flood, erase: r.erase}[r.disturb]
 	switch r.disturb {
 	case writeFlood, dropRanges:
 		other, err := r.newNeighbour(ctx)

@@ -38,6 +38,7 @@ type record struct {
 	cold       *coldReport
 	long       *longReport
 	disturb    *disturbReport
+	stream     *streamReport
 }
 
 const million = 1e6
@@ -80,7 +81,7 @@ func (r *run) result() *result {
 		TabletsAtEnd: rec.tablets, Unbatched: r.unbatched, RowsReadBack: positive(float64(rec.readBack)),
 		ChattyRowsReadBack:  rec.chattyRows,
 		ZstdBytesPerReading: report.Figure(rec.zstd.Bytes) / report.Figure(rec.zstd.Readings),
-		Cold:                rec.cold, Long: rec.long, Disturb: rec.disturb,
+		Cold:                rec.cold, Long: rec.long, Disturb: rec.disturb, Stream: rec.stream,
 	}
 	out.IdleScanP50, out.IdleScanP99, out.IdleScanP999, out.IdleScanWorst = report.Percentiles(idle.Waits.Summary())
 	out.LoneWriteP50, out.LoneWriteP99, _, _ = report.Percentiles(rec.alone)
@@ -117,6 +118,11 @@ func (s *step) figures() steadyFigures {
 		ClientCores:          clientCPU / wall,
 		StolenCores:          report.Figure(s.to.stolen-s.from.stolen) / wall,
 		SlowestCall:          1000 * positive(max(writes.Waits.SlowestCall(), scans.Waits.SlowestCall()).Seconds()),
+
+		SyncsPerS: positive(s.syncs.Count()) / wall,
+		SyncMean:  1000 * report.Figure(s.syncs.Mean()),
+		SyncP99:   1000 * report.Figure(s.syncs.Within(0.99)),
+		SyncWorst: 1000 * report.Figure(s.syncs.Within(1)),
 
 		PeakDebtBytes: report.Unmeasured, MaxFilesPerTablet: report.Unmeasured, MaxFilesPerRead: report.Unmeasured,
 	}

@@ -64,7 +64,7 @@ func Command(connect scenario.Connect) *cobra.Command {
 		Long: `Write a day of a fleet's readings flat out, go on at a fixed rate while dashboards
 scan devices' last days, and wait for merging to end. Every cell of every scan is
 checked, and at the end so is every reading of the chatty devices, which dashboards
-do not scan. docs/developing/workload.md defines the traffic and each figure.
+do not scan. docs/developing/workload.md defines the traffic and the figures.
 
 It starts a cluster of its own, and removes it afterwards, unless one is named by
 --cluster, --masters or TERN_CLUSTER. At full size it needs 28 cores and 30 GB of disk.`,
@@ -152,7 +152,7 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 	}
 	cuts := r.shape.Cuts(r.tablets)
 	r.tablets = len(cuts) + 1
-	err := rig.WithTable(ctx, r.table, cuts, r.setExpiry, r.fill, r.awaitStart, r.chilled(r.steady), r.settle,
+	err := rig.WithTable(ctx, r.table, cuts, r.setExpiry, r.fill, r.enableStream, r.awaitStart, r.followed(r.chilled(r.steady)), r.settle,
 		r.readBack, r.chilled(r.scanIdle), r.weigh, r.writeAlone, r.compressSample, r.readBackChatty)
 	if err != nil {
 		return nil, err

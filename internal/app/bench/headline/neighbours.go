@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/terntables/tern/internal/app/bench/load"
 	"github.com/terntables/tern/internal/app/bench/report"
 	"github.com/terntables/tern/internal/app/bench/scenario"
+	"github.com/terntables/tern/internal/base/backoff"
 )
 
 // The disturbances in this file are other users of the cluster. Each has connections of its own.
@@ -116,6 +118,44 @@ func (n *neighbour) dropRanges(ctx context.Context) error {
 		}
 		if err != nil {
 			return fmt.Errorf("dropping rows of another table: %w", err)
+		}
+	}
+}
+
+// erase drops a key among the fleet's own rows and has its files compacted, and begins on another when that has been erased.
+// No row has the key, so every scan can still be checked. The files that are rewritten are the same as for a device.
+func (r *run) erase(ctx context.Context) error {
+	client, err := r.rig.Own.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	cuts, random := r.shape.Cuts(droppedRanges), rand.New(rand.NewPCG(r.Seed, 0))
+	for erased := 0; ; erased++ {
+		err := eraseRows(ctx, client, r.table, tern.Keys(append(slices.Clone(cuts[random.IntN(len(cuts))]), "\xfferased"...)))
+		if timeIsUp(ctx, err) {
+			r.record.disturb.What = fmt.Sprintf("one client had %d devices of the table erased, and began on another", erased)
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("erasing a device: %w", err)
+		}
+	}
+}
+
+func eraseRows(ctx context.Context, client *tern.Client, table string, rows tern.RowSet) error {
+	if err := client.DropRows(ctx, table, rows); err != nil {
+		return err
+	}
+	if err := client.CompactRows(ctx, table, rows); err != nil {
+		return err
+	}
+	for {
+		drops, err := client.Drops(ctx, table)
+		if err != nil || !drops[len(drops)-1].Erased.IsZero() {
+			return err
+		}
+		if err := backoff.Sleep(ctx, time.Second); err != nil {
+			return err
 		}
 	}
 }

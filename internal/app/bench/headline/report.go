@@ -64,6 +64,7 @@ type result struct {
 	Cold    *coldReport     `json:"cold,omitempty"`
 	Disturb *disturbReport  `json:"disturb,omitempty"`
 	Long    *longReport     `json:"long,omitempty"`
+	Stream  *streamReport   `json:"stream,omitempty"`
 }
 
 // steadyFigures are those of the steady phase, or of one step of it.
@@ -75,6 +76,11 @@ type steadyFigures struct {
 	ScansPerS    report.Figure `json:"scans_per_s"`
 	report.Waits
 	SlowestCall report.Figure `json:"slowest_call_ms"`
+
+	SyncsPerS report.Figure `json:"syncs_per_s"`
+	SyncMean  report.Figure `json:"sync_mean_ms"`
+	SyncP99   report.Figure `json:"sync_p99_within_ms"`
+	SyncWorst report.Figure `json:"sync_worst_within_ms"`
 
 	// These are nil without a steady phase.
 	KeptUp     *bool `json:"kept_up"`
@@ -118,6 +124,7 @@ func (r *result) String() string {
 	page.Line("  day scan", waits, r.ScanP50, r.ScanP99, r.ScanP999, r.ScanWorst)
 	page.Line("  day scan, no writes", waits, r.IdleScanP50, r.IdleScanP99, r.IdleScanP999, r.IdleScanWorst)
 	page.Line("  from sending, at most", "%v", r.SlowestCall)
+	page.Line("the logs' syncs", "%v a second; mean %v ms, 99%% within %v, all within %v", r.SyncsPerS, r.SyncMean, r.SyncP99, r.SyncWorst)
 	page.Gap()
 	page.Line("cluster CPU", "%v s per million readings; %v cores when steady", r.CPUSPerMillion, r.ServerCores)
 	page.Line("load generator CPU", "%v s per million readings; %v cores when steady", r.ClientCPUSPerMillion, r.ClientCores)
@@ -150,6 +157,9 @@ func (r *result) describeVariants(page *report.Page) {
 	if c := r.Cold; c != nil {
 		page.Line("cached", "at most %v%% of the stored data, %v%% on average", 100*c.PeakCachedShare, 100*c.MeanCachedShare)
 		page.Line("cached or in memtables", "at most %v%%, %v%% on average", 100*c.PeakMemoryShare, 100*c.MeanMemoryShare)
+	}
+	if s := r.Stream; s != nil {
+		page.Line("change stream", "%s changes; lag p50 %v ms, p99 %v ms, worst %v ms", humanize.Comma(s.Changes), s.LagP50, s.LagP99, s.LagWorst)
 	}
 	if r.Long != nil {
 		l := r.Long.Levelled

@@ -17,7 +17,7 @@ func (o *options) checkSchema(flags *pflag.FlagSet) error {
 	if o.schema == "" {
 		return nil
 	}
-	for _, other := range []string{"messy", "writes-only", "cold", "many-tablets", "many-devices", "unbatched", "long", "disturb", "steps", "start-at"} {
+	for _, other := range []string{"messy", "writes-only", "cold", "many-tablets", "many-devices", "unbatched", "long", "stream", "disturb", "steps", "start-at"} {
 		if flags.Changed(other) {
 			return fmt.Errorf("--schema cannot be combined with --%s: drop one", other)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/terntables/tern/internal/app/bench/fleet"
@@ -18,6 +19,7 @@ type step struct {
 	writes   load.Writes
 	scans    load.Scans
 	backlog  []scenario.Backlog
+	syncs    scenario.Syncs
 }
 
 func (r *run) acknowledged() (readings int64) {
@@ -32,8 +34,9 @@ func (r *run) steady(ctx context.Context) error {
 	if r.seconds == 0 {
 		return nil
 	}
+	runtime.GC() // Or the garbage of the fill decides whether the first requests, which need new buffers, meet a collection too (B950).
 	if r.unbatched {
-		r.crews[0].Writers.Callers = unbatchedCallers
+		r.crews[0].Writers.Callers = r.callers
 	}
 	if stamped, ok := r.shape.(*fleet.Stamped); ok {
 		return r.runLong(ctx, stamped)
@@ -54,6 +57,7 @@ func (r *run) steady(ctx context.Context) error {
 
 // runStep keeps all the traffic going for a time, and runs some other jobs beside it.
 func (r *run) runStep(ctx context.Context, name string, rate int64, length time.Duration, jobs ...scenario.Job) error {
+	syncs := r.rig.Syncs(ctx)
 	s, stints, probes := &step{rate: rate, from: r.mark()}, make([]load.Stint, len(r.crews)), new(load.Scans)
 	for i, c := range r.crews {
 		jobs = append(jobs, func(ctx context.Context) (err error) {
@@ -71,6 +75,7 @@ func (r *run) runStep(ctx context.Context, name string, rate int64, length time.
 		return err
 	}
 	s.to, s.scans.MostFiles = r.mark(), probes.MostFiles
+	s.syncs = r.rig.Syncs(ctx).Since(syncs)
 	for _, stint := range stints {
 		s.writes.Merge(stint.Writes)
 		s.scans.Merge(stint.Scans)
@@ -100,6 +105,7 @@ func joinSteps(steps []*step) *step {
 	var writing, scanning time.Duration
 	for _, s := range steps {
 		all.rate, all.backlog = all.rate+s.rate, append(all.backlog, s.backlog...)
+		all.syncs.Add(s.syncs)
 		all.writes.Merge(&s.writes)
 		all.scans.Merge(&s.scans)
 		writing, scanning = writing+s.writes.Elapsed, scanning+s.scans.Elapsed

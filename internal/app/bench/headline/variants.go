@@ -17,12 +17,12 @@ import (
 
 // The sizes of the variants, and what they change the defaults to.
 const (
-	manyTabletsEach  = 2000
-	manyDevices      = 40_000_000
-	unbatchedCallers = 1000
-	unbatchedRate    = 100_000
-	longSeconds      = 30 * 60
-	longRate         = 500_000 // Ten minutes of it take 15 GB, in three copies.
+	manyTabletsEach = 2000
+	manyDevices     = 40_000_000
+	maxCallers      = 100_000
+	unbatchedRate   = 100_000
+	longSeconds     = 30 * 60
+	longRate        = 500_000 // Ten minutes of it take 15 GB, in three copies.
 
 	// readBackDevices are read in full after a run that had no scans.
 	readBackDevices = 10_000
@@ -32,8 +32,9 @@ const (
 
 // variants are the ways in which a run can differ from the headline.
 type variants struct {
-	messy, writesOnly                               bool
+	messy, writesOnly, stream                       bool
 	cold, manyTablets, manyDevices, unbatched, long bool
+	callers                                         int
 	expiry                                          float64
 	disturb                                         string
 	schema                                          string
@@ -47,8 +48,10 @@ func (v *variants) addVariantFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&v.cold, "cold", false, "scan all devices alike, with memtables, block caches and page caches under a quarter of the data")
 	flags.BoolVar(&v.manyTablets, "many-tablets", false, "2,000 tablets on each server")
 	flags.BoolVar(&v.manyDevices, "many-devices", false, "--writes-only, from 40 million devices")
-	flags.BoolVar(&v.unbatched, "unbatched", false, "one reading a call from 1,000 callers, 100,000 a second; then lone writes")
+	flags.BoolVar(&v.unbatched, "unbatched", false, "one reading a call, 100,000 a second; then lone writes")
+	flags.IntVar(&v.callers, "callers", 1000, "with --unbatched, how many writes may be unanswered")
 	flags.BoolVar(&v.long, "long", false, "30 minutes at 500,000 a second, with cells that expire after a third of the run")
+	flags.BoolVar(&v.stream, "stream", false, "give the table a change stream after the fill, which one reader follows")
 	flags.Float64Var(&v.expiry, "expiry", 0, "with --long, the seconds after which cells expire instead")
 	flags.StringVar(&v.disturb, "disturb", "", "what happens in the second half of the steady phase: "+strings.Join(disturbances, ", "))
 	flags.Int64SliceVar(&v.steps, "steps", nil, "rates to run in turn on one fill, for --seconds each, in place of --rate")
@@ -85,6 +88,8 @@ func (o *options) checkVariants() error {
 		return errors.New("--writes-only leaves no day to scan: drop it or --scans")
 	case slices.ContainsFunc(o.steps, func(rate int64) bool { return rate < 1 || rate > scenario.MaxRate }):
 		return fmt.Errorf("--steps must each be from 1 to %d", scenario.MaxRate)
+	case o.callers < fleet.Writers || o.callers > maxCallers:
+		return scenario.Within("callers", o.callers, fleet.Writers, maxCallers)
 	case disturbed && !slices.Contains(disturbances, o.disturb):
 		return scenario.OneOf("disturb", o.disturb, disturbances...)
 	case disturbed && (stepped || o.long || o.writesOnly || !scheduled):

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,24 +75,18 @@ func (d Dashboards) Run(ctx context.Context, perSecond float64, length time.Dura
 		result = new(Scans)
 		mu     sync.Mutex // Guards the counts of files.
 		orders = make(chan scanOrder)
-		// A Check holds a day. A pool tends to give one that is still in the core's cache.
-		checks = sync.Pool{New: func() any { return fleet.NewCheck(d.Writers.shape) }}
+		checks = d.reserveChecks(perSecond)
 	)
-	for range runtime.GOMAXPROCS(0) { // The pool keeps one for each processor.
-		check := fleet.NewCheck(d.Writers.shape)
-		check.Reserve(d.Writers.fleet.Device(0))
-		checks.Put(check)
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	for range scanners {
 		group.Go(func() error {
 			for order := range orders {
-				check := checks.Get().(*fleet.Check)
+				check := checks.take()
 				files, err := d.scan(ctx, order, check, &result.Waits)
 				if err != nil {
 					return fmt.Errorf("reading the rows of device %d: %w", order.device.ID, err)
 				}
-				checks.Put(check)
+				checks.put(check)
 				mu.Lock()
 				result.MostFiles, result.Files = max(result.MostFiles, files), result.Files+int64(files)
 				mu.Unlock()

@@ -59,3 +59,21 @@ func await(a alarm, due time.Time, lateness *Waits) error {
 	lateness.Add(time.Since(due))
 	return nil
 }
+
+// OnSchedule calls begin with each number below n when that is due, or at once if that has passed.
+func OnSchedule(ctx context.Context, n int, due func(int) time.Time, begin func(int)) error {
+	a, err := newAlarm(ctx)
+	if err != nil {
+		return err
+	}
+	defer a.close()
+	for i := 0; i < n && ctx.Err() == nil; i++ {
+		if left := time.Until(due(i)); left > 0 {
+			if err := a.sleep(left); err != nil {
+				return err
+			}
+		}
+		begin(i)
+	}
+	return ctx.Err()
+}

@@ -277,7 +277,7 @@ func TestWaits(t *testing.T) {
 		w.Add(time.Duration(i+1) * time.Microsecond)
 	}
 	const us = time.Microsecond
-	if got, want := w.Summary(), (Summary{1000, 500 * us, 990 * us, 999 * us, 1000 * us}); got != want {
+	if got, want := w.Summary(), (Summary{1000, 500 * us, 990 * us, 999 * us, 1000 * us, 1000 * us}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

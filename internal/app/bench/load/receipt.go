@@ -8,9 +8,16 @@ import (
 
 // receipt times the readings of one batch, each from when the batch was due.
 type receipt struct {
-	due   time.Time
-	waits *Waits
-	left  atomic.Int64 // The readings that have not been timed.
+	due         time.Time
+	waits, also *Waits       // The second may be nil.
+	left        atomic.Int64 // The readings that have not been timed.
+}
+
+func (r *receipt) time(readings int64) {
+	wait := time.Since(r.due)
+	if r.waits.addMany(wait, readings); r.also != nil {
+		r.also.addMany(wait, readings)
+	}
 }
 
 type receiptKey struct{}
@@ -31,17 +38,20 @@ func Acknowledger(ctx context.Context) func(rows int) {
 	}
 	return func(rows int) {
 		r.left.Add(-int64(rows))
-		r.waits.addMany(time.Since(r.due), int64(rows))
+		r.time(int64(rows))
 	}
 }
 
 // sendTimed is Send, which also adds the wait of each reading to waits.
-func (p parcel) sendTimed(ctx context.Context, waits *Waits) error {
+func (p parcel) sendTimed(ctx context.Context, waits *Waits, also func(due time.Time) *Waits) error {
 	r := &receipt{due: p.due, waits: waits}
+	if also != nil {
+		r.also = also(p.due)
+	}
 	r.left.Store(p.tally.Readings)
 	err := p.Send(context.WithValue(ctx, receiptKey{}, r))
 	if err == nil {
-		waits.addMany(time.Since(p.due), r.left.Load())
+		r.time(r.left.Load())
 	}
 	return err
 }

@@ -101,8 +101,8 @@ func (w *Waits) SlowestCall() time.Duration {
 
 // Summary is the outline of some Waits.
 type Summary struct {
-	Count                 int64
-	P50, P99, P999, Worst time.Duration
+	Count                        int64
+	P50, P99, P999, P9995, Worst time.Duration
 }
 
 // Summary returns the outline of the waits so far.
@@ -115,5 +115,5 @@ func (w *Waits) Summary() Summary {
 	at := func(percent float64) time.Duration {
 		return min(time.Duration(w.micros.ValueAtPercentile(percent))*time.Microsecond, w.worst)
 	}
-	return Summary{w.micros.TotalCount(), at(50), at(99), at(99.9), w.worst}
+	return Summary{w.micros.TotalCount(), at(50), at(99), at(99.9), at(99.95), w.worst}
 }

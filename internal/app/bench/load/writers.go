@@ -23,6 +23,10 @@ const (
 	// unequal shares, so without it devices would drift hours apart when flat out.
 	leadBatches = 16
 
+	// singlesTick is how often a writer wakes for single writes. To sleep before each would take longer than their gaps.
+	// They are still timed from when they were due.
+	singlesTick = 250 * time.Microsecond
+
 	// never is the simulated time of a writer that has nothing to send.
 	never = math.MaxInt64
 )
@@ -49,6 +53,8 @@ type Writers struct {
 	Over func() bool
 	// OnWait, if not nil, hears of each batch's wait.
 	OnWait func(due time.Time, wait time.Duration)
+	// ReadingsOf, if not nil, may name more waits to which TimeReadings adds those of a batch's readings.
+	ReadingsOf func(due time.Time) *Waits
 
 	fleet fleet.Fleet
 	shape fleet.Shape
@@ -290,7 +296,11 @@ func (ws *Writers) write(ctx context.Context, group *errgroup.Group, w *writer, 
 		p.to, p.tally = w.stream.Take(p.from, end, rows, row, p.Add)
 		if r.pace > 0 { // A batch is due when its last reading is taken.
 			p.due = r.start.Add(time.Duration(float64(w.stream.Time(p.to-1)-origin) * r.pace))
-			if err := await(alarm, p.due, &w.lateness); err != nil {
+			wake := p.due
+			if rows == 1 {
+				wake = wake.Add(singlesTick - wake.Sub(wake.Truncate(singlesTick)))
+			}
+			if err := await(alarm, wake, &w.lateness); err != nil {
 				return err
 			}
 		}
@@ -330,7 +340,7 @@ func (ws *Writers) send(ctx context.Context, w *writer, full <-chan parcel, empt
 			call, cancel := context.WithTimeout(ctx, callTimeout+ws.Pushback)
 			var err error
 			if ws.TimeReadings {
-				err = p.sendTimed(call, &w.readingWaits)
+				err = p.sendTimed(call, &w.readingWaits, ws.ReadingsOf)
 			} else {
 				err = p.Send(call)
 			}
@@ -357,7 +367,10 @@ func (w *writer) begin(s span) {
 func (w *writer) finish(s span) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.pending = slices.DeleteFunc(w.pending, func(p span) bool { return p == s })
+	if at := slices.Index(w.pending, s); at > 0 { // Thousands may be pending, and the oldest are mostly answered first.
+		copy(w.pending[1:], w.pending[:at])
+	}
+	w.pending = w.pending[1:]
 }
 
 // acknowledged returns how many of d's turns are acknowledged with no gap. They

@@ -43,7 +43,7 @@ func Command(connect scenario.Connect) *cobra.Command {
 		Short: "Ask for latest readings, a month's chart and a count, beside a running fleet",
 		Long: `Run a fleet and its dashboards: first alone, then beside questions for the latest readings of many
 devices and for one device's month in 1,000 buckets, and then beside counts of its rows.
-Every answer is checked. docs/developing/workload.md defines each figure.
+Every answer is checked. docs/developing/workload.md has more.
 
 At full size it needs 28 cores and 25 GB of disk.`,
 		Example: `  tern bench queries --json

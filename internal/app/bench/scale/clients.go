@@ -147,7 +147,9 @@ func (r *run) learnTablets(ctx context.Context, learners []load.Store) error {
 		check := fleet.NewCheck(r.Shape)
 		first := rand.N(len(tablets))                      // Otherwise they would all queue at one server of the catalog.
 		short := []int{r.tablets - 1, max(r.tablets-2, 0)} // A client's first two look-ups are short.
-		for _, tablet := range slices.Concat(short, tablets[first:], tablets[:first]) {
+		// The first long answer takes in the place of the last read, which so looks nothing up.
+		seam := []int{min(tablets[first]+wire.MaxLocations, r.tablets-1)}
+		for _, tablet := range slices.Concat(short, tablets[first:], tablets[:first], seam) {
 			d := r.Fleet.Device(tablet * r.devices / r.tablets)
 			n := d.ReadingsBefore(r.Until)
 			start, end := check.BeginReadings(d, n, n-1, n)

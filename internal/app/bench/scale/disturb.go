@@ -3,8 +3,11 @@ package scale
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/bench/disturb"
@@ -19,19 +22,39 @@ const (
 	hiccups   = "hiccups"
 	killRelay = "kill-relay"
 	outages   = "outages"
+	stalls    = "stalls"
+	moves     = "moves"
 
 	hiccupLength = 100 * time.Millisecond
 	hiccupEvery  = 2 * time.Second
+
+	// One stall begins stallSpacing times its length after the last, or after longestSpacing.
+	stallSpacing   = 20
+	longestSpacing = 20 * time.Second
+	longestStall   = longestSpacing / 2
+
+	movesPerSecond = 10
 )
 
-var disturbances = []string{zoneDown, disturb.KillServer, killRelay, hiccups, outages}
+var (
+	deaths       = []string{zoneDown, disturb.KillServer, killRelay}
+	disturbances = slices.Concat(deaths, []string{hiccups, stalls, moves, outages})
+)
 
 // measureDisturbed is the steady phase in two halves. The result's own figures are those of the second.
 func (r *run) measureDisturbed(ctx context.Context) error {
-	out := &disturb.Report{Kind: r.disturb, TabletsBackS: report.Unmeasured}
+	out := &disturb.Report{Kind: r.disturb, Silent: r.silent, TabletsBackS: report.Unmeasured}
 	r.result.Disturb = out
 	harm := r.hiccup
 	switch r.disturb {
+	case stalls:
+		harm = r.stallServers
+	case moves:
+		tablets, err := r.rig.Client.Tablets(ctx, r.name) // Listing them would disturb the masters.
+		if err != nil {
+			return err
+		}
+		harm = func(during context.Context) error { return r.moveTablets(ctx, during, tablets) }
 	case zoneDown:
 		harm = func(ctx context.Context) error { <-ctx.Done(); return nil } // It is down already.
 	case disturb.KillServer, killRelay:
@@ -125,4 +148,35 @@ func (r *run) hiccup(ctx context.Context) error {
 	}
 	r.result.Disturb.What = fmt.Sprintf("the storage node with most syncs was stopped for %v every %v, %d times", hiccupLength, hiccupEvery, stops)
 	return nil
+}
+
+// stallServers stops one server after another, in random order, until ctx ends.
+func (r *run) stallServers(ctx context.Context) error {
+	servers, every := r.rig.Own.WithRole(local.Server), min(stallSpacing*r.stall, longestSpacing)
+	order, stops := rand.New(rand.NewPCG(r.Seed, 0)).Perm(len(servers)), 0
+	for start := time.Now(); ctx.Err() == nil; _ = backoff.Sleep(ctx, time.Until(start.Add(time.Duration(stops)*every))) {
+		if err := disturb.Pause(ctx, r.rig, servers[order[stops%len(order)]].Name, r.stall); err != nil {
+			return err
+		}
+		stops++
+	}
+	r.result.Disturb.What = fmt.Sprintf("one server after another was stopped for %v every %v, %d times", r.stall, every, stops)
+	return nil
+}
+
+// moveTablets orders moves of random tablets to random servers at a steady rate, until during ends. It then waits for those under way.
+func (r *run) moveTablets(ctx, during context.Context, tablets []tern.Tablet) error {
+	servers, dice := r.rig.Own.WithRole(local.Server), rand.New(rand.NewPCG(r.Seed, 0))
+	dice.Shuffle(len(tablets), func(i, j int) { tablets[i], tablets[j] = tablets[j], tablets[i] })
+	var moving errgroup.Group
+	moved := 0
+	for start := time.Now(); during.Err() == nil; _ = backoff.Sleep(during, time.Until(start.Add(time.Duration(moved)*time.Second/movesPerSecond))) {
+		t := &tablets[moved%len(tablets)]
+		others := slices.DeleteFunc(slices.Clone(servers), func(n local.Node) bool { return n.Name == t.Server })
+		to := others[dice.IntN(len(others))].Name
+		t.Server, moved = to, moved+1
+		moving.Go(func() error { return r.rig.Client.Move(ctx, r.name, t.Start, to) })
+	}
+	r.result.Disturb.What = fmt.Sprintf("%d tablets were moved, %d a second", moved, movesPerSecond)
+	return moving.Wait()
 }

@@ -4,11 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net/http"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/bench/disturb"
@@ -16,7 +12,6 @@ import (
 	"github.com/terntables/tern/internal/app/bench/report"
 	"github.com/terntables/tern/internal/app/bench/scenario"
 	"github.com/terntables/tern/internal/app/local"
-	"github.com/terntables/tern/internal/rpc/certs"
 )
 
 // result is the result of the scale scenario. docs/developing/workload.md defines each key.
@@ -54,6 +49,10 @@ type result struct {
 	Check      *tern.CheckReport `json:"check"`
 	Collection tern.Collection   `json:"collection"`
 
+	Files       int           `json:"files"`
+	CollectionS report.Figure `json:"collection_s"`
+	HealingS    report.Figure `json:"healing_s"`
+
 	VictimTablets   int           `json:"victim_tablets"`
 	VictimLogBytes  int64         `json:"victim_log_bytes"`
 	AllServingS     report.Figure `json:"all_serving_s"`
@@ -78,6 +77,7 @@ func newResult(o *options) result {
 	return result{
 		Scenario: "scale", Seed: o.Seed, Tablets: o.tablets, Devices: o.devices, Watched: o.watched, Batch: o.batch, Clients: o.clients,
 		API: o.api, WriterClients: o.writerClients, InFlight: o.inFlight,
+		CollectionS: report.Unmeasured, HealingS: report.Unmeasured,
 		LookUpsPerDeath: report.Unmeasured, AllServingS: report.Unmeasured, MasterFailoverS: report.Unmeasured,
 		ManyRecoveredS: report.Unmeasured, ManyServingS: report.Unmeasured,
 		ColdRecoveredS: report.Unmeasured, ColdWrittenS: report.Unmeasured, ColdStartS: report.Unmeasured, ColdMasterPeakGiB: report.Unmeasured,
@@ -93,6 +93,9 @@ func (r *result) String() string {
 	}
 	if r.Disturb != nil {
 		r.Disturb.Describe(&page)
+	}
+	if r.Files > 0 {
+		fmt.Fprintf(b, "%d files; seconds for a round of collection: %v, of healing: %v\n", r.Files, r.CollectionS, r.HealingS)
 	}
 	for _, o := range r.Outages {
 		fmt.Fprintf(b, "a %s with %d servers died, and its %d tablets were back after %v s\n", o.What, o.Servers, o.Tablets, o.BackS)
@@ -110,6 +113,7 @@ type phaseResult struct {
 	ReadingsPerS report.Figure `json:"readings_per_s"`
 	ScansPerS    report.Figure `json:"scans_per_s"`
 	report.Waits
+	BatchP9995     report.Figure `json:"batch_p9995_ms"` // One group's stands for the p99 of twenty.
 	ReadingP50     report.Figure `json:"reading_p50_ms"`
 	ReadingP99     report.Figure `json:"reading_p99_ms"`
 	LookUps        int64         `json:"look_ups"`
@@ -145,7 +149,7 @@ func (p *phaseResult) sumUp(shifts []shift) (acknowledged int64) {
 		p.SlowestBatches = slowest(append(p.SlowestBatches, s.SlowestBatches...))
 		acknowledged = min(acknowledged, s.Acknowledged)
 	}
-	p.Waits = report.NewWaits(&batches, &scans)
+	p.Waits, p.BatchP9995 = report.NewWaits(&batches, &scans), report.Millis(batches.Summary().P9995)
 	p.ReadingP50, p.ReadingP99, _, _ = report.Percentiles(readings.Summary())
 	return acknowledged
 }
@@ -193,22 +197,8 @@ func (r *run) watchMasters(ctx context.Context, p *phaseResult, job scenario.Job
 func scrape(ctx context.Context, c tern.Credentials, addr string) map[string]report.Figure {
 	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, certs.Scheme(c.TLS)+"://"+addr+"/metrics", nil)
-	if err != nil {
-		return nil
-	}
-	if c.TLS != nil {
-		request.Header.Set("Authorization", "Bearer "+c.Token)
-	}
-	response, err := new(http.Transport{DisableKeepAlives: true, TLSClientConfig: c.TLS}).RoundTrip(request)
-	if err != nil {
-		return nil
-	}
-	defer func() { _ = response.Body.Close() }()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, _ := parser.TextToMetricFamilies(response.Body)
 	values := map[string]report.Figure{}
-	for name, family := range families {
+	for name, family := range scenario.Scrape(ctx, c, addr) {
 		m := family.Metric[0]
 		values[name] = report.Figure(m.GetGauge().GetValue() + m.GetCounter().GetValue() + float64(m.GetHistogram().GetSampleCount()))
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/model/rowtext"
 )
 
 const (
@@ -56,7 +57,8 @@ type options struct {
 	batch, inFlight, clients  int
 	writerClients, domains    int
 	api, disturb              string
-	trials, faults            bool
+	stall, history            time.Duration
+	trials, faults, silent    bool
 	needsOwn                  bool // Some flag applies only to a cluster of its own.
 	team
 }
@@ -94,6 +96,12 @@ the work, if each is given the same flags and --seed, and a --part of its own.`,
 	flags.IntVar(&r.writerClients, "writer-clients", 0, "spread the writing over `N` clients that share nothing (default: the dashboards' client writes)")
 	flags.StringVar(&r.api, "api", scenario.NativeAPI, "native or bigtable; bigtable implies --faults=false")
 	flags.StringVar(&r.disturb, "disturb", "", "what happens after a calm phase, in place of --faults: "+strings.Join(disturbances, ", "))
+	flags.DurationVar(&r.stall, "stall", hiccupLength, "how long --disturb stalls stops each server")
+	flags.BoolVar(&r.silent, "silent", false, "the nodes that --disturb would kill stop answering, and their ports stay open")
+	flags.Func("history", "give every tablet the files, with no rows in them, of this `AGE` of history, up to 318d", func(text string) (err error) {
+		r.history, err = rowtext.ParseDuration(text)
+		return err
+	})
 	flags.IntVar(&r.clients, "clients", 1000, "clients in the crowd")
 	flags.BoolVar(&r.trials, "trials", true, "first find what the cluster can take flat out; if not, --rate is offered whatever it is")
 	flags.BoolVar(&r.faults, "faults", true, "go on, after the steady phase, to the crowd, the kills and the check")
@@ -127,7 +135,11 @@ func (o *options) Prepare(flags *pflag.FlagSet) error {
 	}
 	o.Masters, o.PerNode = 3, map[string]local.NodeOptions{}
 	for i := range o.Stores {
-		o.PerNode["store-"+strconv.Itoa(i+1)] = local.NodeOptions{Args: []string{"--domain", domainName(i % o.domains)}}
+		node := local.NodeOptions{Args: []string{"--domain", domainName(i % o.domains)}}
+		if o.history > 0 {
+			node.Under = []string{"bench"} // See WithPast.
+		}
+		o.PerNode["store-"+strconv.Itoa(i+1)] = node
 	}
 	return cmp.Or(scenario.CheckDevices("devices", o.devices), scenario.CheckDevices("tablets", o.tablets),
 		scenario.CheckRate("rate", o.rate), scenario.CheckSeconds("seconds", o.seconds))
@@ -135,14 +147,22 @@ func (o *options) Prepare(flags *pflag.FlagSet) error {
 
 // checkVariants also turns off the kills that the other flags leave no room for.
 func (o *options) checkVariants(flags *pflag.FlagSet) error {
-	o.needsOwn = o.disturb != "" && o.disturb != outages || flags.Changed("domains")
-	noFaults := o.disturb != "" || o.api == scenario.BigtableAPI
+	o.needsOwn = o.disturb != "" && o.disturb != outages || flags.Changed("domains") || o.history > 0
+	noFaults := o.disturb != "" || o.api == scenario.BigtableAPI || o.history > 0
 	switch {
+	case flags.Changed("history") && (o.history <= 0 || o.history > retention || o.disturb != "" || flags.Changed("bucket")):
+		return errors.New("--history must be above 0 and at most 318d, and cannot go with --disturb or --bucket")
 	case o.disturb != "" && !slices.Contains(disturbances, o.disturb):
 		return scenario.OneOf("disturb", o.disturb, disturbances...)
 	case noFaults && o.faults && flags.Changed("faults"):
-		return errors.New("--faults cannot go with --disturb or --api bigtable")
-	case o.disturb != "" && o.disturb != hiccups && (o.api != scenario.NativeAPI || o.Servers == 1):
+		return errors.New("--faults cannot go with --disturb, --history or --api bigtable")
+	case o.silent && !slices.Contains(deaths, o.disturb):
+		return fmt.Errorf("--silent goes with --disturb %s", strings.Join(deaths, ", "))
+	case flags.Changed("stall") && (o.disturb != stalls || o.stall < time.Millisecond || o.stall > longestStall):
+		return fmt.Errorf("--stall goes with --disturb %s, and must be from 1ms to %v", stalls, longestStall)
+	case o.disturb == moves && o.Servers == 1:
+		return errors.New("--disturb moves needs at least 2 --servers")
+	case (slices.Contains(deaths, o.disturb) || o.disturb == outages) && (o.api != scenario.NativeAPI || o.Servers == 1):
 		return fmt.Errorf("--disturb %s needs --api native, and at least 2 --servers", o.disturb)
 	case o.parts > 1 && o.writerClients > 0 && o.writerClients < max(fleet.Writers, o.parts):
 		return fmt.Errorf("--writer-clients counts those of all --parts, and must then be at least %d", max(fleet.Writers, o.parts))
@@ -179,7 +199,7 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 		return nil, errors.New("name the cluster by its cluster.json, with --cluster")
 	}
 	if r.needsOwn && rig.Own == nil {
-		return nil, errors.New("--domains, and any --disturb but outages, need a cluster of the benchmark's own: name none")
+		return nil, errors.New("--domains, --history, and any --disturb but outages, need a cluster of the benchmark's own: name none")
 	}
 	if r.disturb == outages && rig.Own == nil && slices.ContainsFunc(rig.Manifest.Nodes, func(n local.Node) bool { return n.Domain == "" }) {
 		return nil, errors.New(`--disturb outages needs each node's "domain" in the cluster.json, as bench/spread writes it`)
@@ -205,6 +225,8 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 		steps = append(steps, r.gatherCrowd, r.killServer, r.killMaster, r.inspect, r.killMany, r.coldStart)
 	} else if r.disturb == outages {
 		steps = append(steps, r.loseMachine, r.loseZone, r.coldStart)
+	} else if r.history > 0 {
+		steps = append(steps, r.awaitCollection)
 	}
 	if err := scenario.InTurn(ctx, append(steps, r.verify)...); err != nil {
 		if soFar, _ := json.Marshal(&r.result); r.leads() && len(r.result.Phases) > 0 { // A run on many machines is too dear to lose.
@@ -241,6 +263,9 @@ func (r *run) create(ctx context.Context) error {
 		}
 	}
 	return r.timed(ctx, "creating the table", &r.result.CreateS, func() error {
+		if r.history > 0 {
+			return r.createWithHistory(ctx)
+		}
 		return r.rig.CreateTable(ctx, r.name, r.Shape.Cuts(r.tablets)...)
 	})
 }
@@ -348,16 +373,7 @@ func (r *run) inspect(ctx context.Context) error {
 		}
 		r.result.CheckS, r.result.Check = report.Seconds(time.Since(began)), found
 		r.rig.Say("the check took %v s: %+v", r.result.CheckS, *found)
-		for ; ; _ = backoff.Sleep(ctx, time.Second) {
-			status, err := r.rig.Client.Status(ctx)
-			if err != nil {
-				return err
-			}
-			if r.result.Collection = status.Collection; status.Collection.Tablets >= r.tablets {
-				r.rig.Say("the last round of collection: %+v", status.Collection)
-				return nil
-			}
-		}
+		return r.awaitCollection(ctx)
 	})
 	return err
 }

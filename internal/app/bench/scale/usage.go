@@ -17,6 +17,9 @@ const (
 	syncsMetric   = "tern_store_log_sync_seconds"
 )
 
+// nodesPerScraper spreads the scrapes out, as Prometheus does. Each takes milliseconds at both ends, so many at once would set the phase's p99.
+const nodesPerScraper = 250
+
 // sample is a node's metrics at one moment.
 type sample struct {
 	at      time.Time
@@ -35,7 +38,7 @@ func (s sample) since(before sample, metric string) report.Figure {
 
 // sampleAll asks the nodes by HTTP, since they may be on other machines.
 func (r *run) sampleAll(ctx context.Context, nodes []local.Node) []sample {
-	return parallel.Map(callsAtOnce, nodes, func(n local.Node) sample {
+	return parallel.Map(1+len(nodes)/nodesPerScraper, nodes, func(n local.Node) sample {
 		if slices.Contains(r.killed, n.Name) {
 			return sample{}
 		}

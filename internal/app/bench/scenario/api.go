@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/grpc"
+
 	"github.com/terntables/tern/internal/app/bench/api"
 )
 
@@ -22,7 +24,7 @@ const connsPerServer = 8
 type Dialer func(addrs ...string) (*api.Bigtable, error)
 
 // BigtableDialer returns the Dialer for a table whose rows have the given columns.
-func (r *Rig) BigtableDialer(ctx context.Context, table string, columns []string) (Dialer, error) {
+func (r *Rig) BigtableDialer(ctx context.Context, table string, columns []string, options ...grpc.DialOption) (Dialer, error) {
 	if len(r.Gateways) == 0 {
 		return nil, errors.New("--api bigtable needs the servers' Bigtable addresses: name the cluster by its cluster.json")
 	}
@@ -31,7 +33,7 @@ func (r *Rig) BigtableDialer(ctx context.Context, table string, columns []string
 		return nil, err
 	}
 	return func(addrs ...string) (*api.Bigtable, error) {
-		return api.DialBigtable(addrs, r.Credentials, status.Instance, table, columns)
+		return api.DialBigtable(addrs, r.Credentials, status.Instance, table, columns, options...)
 	}, nil
 }
 

@@ -27,6 +27,7 @@ type Setup struct {
 
 	// What the scenario wants of a cluster that is started for it.
 	Masters, Servers, Stores int
+	NodeCores                int // If not 0, the nodes share so many cores by default, where the generator then has twice as many.
 	MasterArgs, ServerArgs   []string
 	PerNode                  map[string]local.NodeOptions
 }
@@ -79,6 +80,9 @@ func openRig(ctx context.Context, connect Connect, s *Setup, progress io.Writer)
 	if given != nil {
 		err = r.adopt(given, s)
 	} else {
+		if allowed := meter.AllowedCores(); s.NodeCores > 0 && serverCores == nil && clientCores == nil && len(allowed) >= 3*s.NodeCores {
+			serverCores = allowed[:s.NodeCores]
+		}
 		serverCores, clientCores = meter.Divide(meter.AllowedCores(), serverCores, clientCores)
 		r.ServerCPUs = meter.FormatCores(serverCores)
 		for _, core := range meter.AllowedCores() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
+	"github.com/terntables/tern/internal/client"
 )
 
 var processBegan = time.Now()
@@ -15,33 +16,58 @@ var processBegan = time.Now()
 // ownTime is the importer's time of day, less any step of its clock since the process began.
 func ownTime() tern.Timestamp { return tern.At(processBegan.Add(time.Since(processBegan))) }
 
-// clusterClock tells the cluster's time, by which puts are stamped.
+// clusterClock tells the cluster's time, by which puts are stamped. Servers differ on that by their clocks' errors.
+// A timestamp that the import chooses is by the fastest, and is not used until the slowest has reached it.
 type clusterClock struct {
-	offset atomic.Int64 // From ownTime.
+	slowest, fastest atomic.Int64 // From ownTime.
 }
 
-// follow sets the clock, and keeps it right until ctx ends.
-func (c *clusterClock) follow(ctx context.Context, client *tern.Client) error {
-	c.offset.Store(math.MinInt64) // So that a slow answer makes it late, and never early.
-	if err := c.set(ctx, client); err != nil {
+// follow sets the clock, and keeps it right until ctx ends. Unless it must be exact, it asks only one server.
+func (c *clusterClock) follow(ctx context.Context, cluster *tern.Client, exact bool) error {
+	c.slowest.Store(math.MinInt64) // So that a slow answer makes it late, and never early.
+	c.fastest.Store(math.MinInt64)
+	if err := c.set(ctx, cluster, exact); err != nil {
 		return err
 	}
 	go func() {
 		for backoff.Sleep(ctx, saveEvery) == nil {
-			_ = c.set(ctx, client) // The writes say what is wrong.
+			_ = c.set(ctx, cluster, exact) // The writes say what is wrong.
 		}
 	}()
 	return nil
 }
 
 // set moves the clock only as far as the answer's delay does not explain.
-func (c *clusterClock) set(ctx context.Context, client *tern.Client) error {
+func (c *clusterClock) set(ctx context.Context, cluster *tern.Client, exact bool) (err error) {
 	asked := ownTime()
-	told, err := client.Time(ctx)
-	if err == nil {
-		c.offset.Store(min(max(c.offset.Load(), int64(told-ownTime())), int64(told-asked)))
+	var slowest, fastest tern.Timestamp
+	if exact {
+		slowest, fastest, err = cluster.TimeBounds(ctx)
+	} else {
+		slowest, err = cluster.Time(ctx)
+		fastest = slowest
+	}
+	if answered := ownTime(); err == nil {
+		c.slowest.Store(min(max(c.slowest.Load(), int64(slowest-answered)), int64(slowest-asked)))
+		c.fastest.Store(min(max(c.fastest.Load(), int64(fastest-answered)), int64(fastest-asked)))
 	}
 	return err
 }
 
-func (c *clusterClock) now() tern.Timestamp { return ownTime() + tern.Timestamp(c.offset.Load()) }
+func (c *clusterClock) now() tern.Timestamp { return ownTime() + tern.Timestamp(c.fastest.Load()) }
+
+// lead is how far now is ahead of the slowest server. The bound is for a moment at which set has moved only one of the two.
+func (c *clusterClock) lead() tern.Timestamp {
+	return tern.Timestamp(min(max(c.fastest.Load()-c.slowest.Load(), 0), 2*client.MaxTimeLead.Microseconds()))
+}
+
+// futureLimit is the table's limit on timestamps. A file is judged as of when its import first began, so that a run
+// that resumes leaves out the same lines. A pipe is judged as it is read.
+type futureLimit struct {
+	limit time.Duration
+	now   tern.Timestamp
+}
+
+func (f futureLimit) refuses(ts tern.Timestamp) bool {
+	return f.limit != 0 && int64(ts-f.now) > f.limit.Microseconds()
+}

@@ -31,7 +31,7 @@ func parquetLines(file []byte) (string, error) {
 // B606. Every byte of every page's body is damaged in turn, so this also shows that an export has a checksum on each.
 func TestBugADamagedParquetDictionaryIsImported(t *testing.T) {
 	var export bytes.Buffer
-	testkit.Check(t, writeParquet(&export, strings.NewReader("truck-1\tr\tspeed\t1us\t52\ntruck-2\tr\tfuel\t2us\t7\n")))
+	testkit.Check(t, cellLayout().write(t.Context(), &export, strings.NewReader("truck-1\tr\tspeed\t1us\t52\ntruck-2\tr\tfuel\t2us\t7\n")))
 	sound := export.Bytes()
 	if text, err := parquetLines(sound); err != nil || !strings.Contains(text, `"qualifier":"speed"`) {
 		t.Fatalf("the sound file gave %q, %v", text, err)

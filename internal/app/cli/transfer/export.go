@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/atomicfile"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/rowtext"
@@ -28,25 +29,49 @@ import (
 // Workers scan a tablet's range each, and their chunks of whole rows are appended as
 // they come. So the state of the job is just a length and the ranges that are left,
 // and to resume is to cut the file back to that length. A Parquet file cannot be cut
-// back, so it is made at the end, from lines that were kept compressed.
+// back, nor a wide header be known, so those files are made at the end, from lines that were kept compressed.
 type Export struct {
 	Job
 	Rows    keys.Range
 	Workers int // With one, the rows come in key order.
+	// Period, unless it is nil, has the timestamps to take. A run that resumes uses the first run's, if it has the same PeriodText.
+	Period     *Period
+	PeriodText string
+	// Shard counts from 0. With no Shards the export has all rows.
+	Shard, Shards int
+	Wide          bool // A line for each reading, and a field for each column.
 
 	// How far it has come: cells over all its runs, and tablets in this one.
 	Cells, Tablets, TabletsDone atomic.Int64
 	// HasEscapes says that this run has written \x to a text, whose import then needs Escaped.
 	HasEscapes atomic.Bool
+	// Converting says that all rows have been read.
+	Converting atomic.Bool
 
-	appendRow func([]byte, tern.Row) []byte
-	packer    *zstd.Encoder // Of the lines that a Parquet file will be made from.
+	aggregates aggregates
+	columns    *wideColumns
+	packer     *zstd.Encoder // Of the lines that the file will be made from.
+}
+
+// Period is From <= timestamp < Until.
+type Period struct {
+	From  tern.Timestamp `json:"from"`
+	Until tern.Timestamp `json:"until"`
 }
 
 func (ex *Export) fresh() checkpoint {
 	// Progress files have the bounds in Go's quoting.
-	job := fmt.Sprintf("export [%q, %q) of %s as %s", ex.Rows.Start, ex.Rows.End, ex.Table, ex.Format)
-	return checkpoint{Job: job, Left: []keys.Range{ex.Rows}}
+	job := fmt.Sprintf("export [%q, %q) of %s", ex.Rows.Start, ex.Rows.End, ex.Table)
+	if ex.Period != nil {
+		job += ", " + ex.PeriodText
+	}
+	if ex.Shards > 0 {
+		job += fmt.Sprintf(", shard %d/%d", cmp.Or(ex.Shard, ex.Shards), ex.Shards)
+	}
+	if ex.Wide {
+		job += ", wide"
+	}
+	return checkpoint{Job: job + " as " + string(ex.Format), Left: []keys.Range{ex.Rows}, Period: ex.Period}
 }
 
 // To writes to a stream, and cannot be resumed.
@@ -63,12 +88,14 @@ func (ex *Export) To(ctx context.Context, out io.Writer) error {
 	writeLines := func(out io.Writer) error {
 		return ex.run(ctx, out, ex.fresh(), pieces, func(checkpoint) error { return nil })
 	}
-	if ex.Format != Parquet {
+	if !ex.converts() {
 		return writeLines(out)
+	} else if ex.Wide {
+		return ex.convertLater(ctx, out, writeLines)
 	}
 	lines := produce(writeLines)
 	defer func() { _ = lines.Close() }()
-	return writeParquet(out, lines)
+	return cellLayout().write(ctx, out, lines)
 }
 
 // lockPartial opens the file that an export writes, and keeps other exports from it until it is closed.
@@ -126,8 +153,8 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 	if err := errors.Join(file.Truncate(earlier.Bytes), ex.save(earlier)); err != nil {
 		return err
 	}
-	if ex.Format == Parquet {
-		if ex.packer, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)); err != nil {
+	if ex.converts() {
+		if err := ex.makePacker(); err != nil {
 			return err
 		}
 	}
@@ -137,8 +164,11 @@ func (ex *Export) ToFile(ctx context.Context, path string) error {
 		}
 		return ex.save(c)
 	})
-	if err == nil && ex.Format == Parquet {
-		if err := ex.end(convertToParquet(ctx, file, path)); err != nil {
+	if errors.Is(err, errTooManyColumns) || errors.Is(err, errRowTooWide) { // To resume would meet the same.
+		return errors.Join(err, ex.end(nil), file.Truncate(0))
+	}
+	if err == nil && ex.converts() {
+		if err := ex.end(ex.convertToFile(ctx, path, file)); err != nil {
 			return err
 		}
 		return os.Remove(file.Name())
@@ -192,9 +222,11 @@ func (ex *Export) cutAtTablets(ctx context.Context, left []keys.Range) (pieces [
 
 // run saves now and then, and when it ends. What is left of a piece is nil once that is nothing.
 func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left []*keys.Range, save func(checkpoint) error) (err error) {
-	if err := ex.chooseLines(ctx); err != nil {
+	ctx = admit.Background(ctx)
+	if err := ex.findAggregates(ctx); err != nil {
 		return err
 	}
+	ex.Period, ex.columns = now.Period, newWideColumns(now.Columns)
 	ex.Cells.Store(now.Cells)
 	ex.Tablets.Store(int64(len(left)))
 	write := func(p passage) error {
@@ -205,7 +237,7 @@ func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left [
 		}
 		return err
 	}
-	if ex.Format == CSV && now.Bytes == 0 {
+	if ex.Format == CSV && !ex.Wide && now.Bytes == 0 {
 		if err := write(passage{text: []byte(cellHeader + "\n")}); err != nil {
 			return err
 		}
@@ -230,7 +262,7 @@ func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left [
 			}
 		}
 		if ending := !more || err != nil; ending || time.Since(saved) > saveEvery {
-			now.Left, saved = joined(left), time.Now()
+			now.Left, now.Columns, saved = joined(left), ex.columns.all(), time.Now()
 			if err = errors.Join(err, save(now)); ending || err != nil {
 				return err
 			}
@@ -242,6 +274,9 @@ func (ex *Export) run(ctx context.Context, out io.Writer, now checkpoint, left [
 func (ex *Export) writePassage(out io.Writer, p passage) error {
 	if ex.packer == nil {
 		return p.writeTo(io.MultiWriter(out, escapeWatcher{ex}))
+	}
+	if p.spill == nil { // Its worker has compressed it.
+		return p.writeTo(out)
 	}
 	ex.packer.Reset(out)
 	return cmp.Or(p.writeTo(ex.packer), ex.packer.Close())
@@ -257,24 +292,39 @@ func (w escapeWatcher) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
-// chooseLines sets appendRow.
-func (ex *Export) chooseLines(ctx context.Context) error {
+func (ex *Export) findAggregates(ctx context.Context) error {
 	table, err := ex.Client.DescribeTable(ctx, ex.Table)
-	var numeric aggregates
+	ex.aggregates = nil
 	for _, f := range table.Families {
 		if f.Aggregate != 0 {
-			numeric = append(numeric, f.Name)
+			ex.aggregates = append(ex.aggregates, f.Name)
 		}
 	}
-	switch ex.Format {
-	case JSONLines:
-		ex.appendRow = numeric.appendJSON
-	case CSV:
-		ex.appendRow = cellLines{',', rowtext.AppendField, numeric}.appendRow
-	case Parquet:
-		ex.appendRow = cellLines{'\t', func(out, raw []byte) []byte { return keys.AppendEscaped(out, raw, `\x`) }, numeric}.appendRow
-	}
 	return err
+}
+
+// newPassageWriter returns one that lacks only send.
+func (ex *Export) newPassageWriter() *passageWriter {
+	switch {
+	case ex.Wide:
+		return &passageWriter{wide: &wideLines{format: ex.Format, columns: ex.columns, aggregates: ex.aggregates}}
+	case ex.Format == JSONLines:
+		return &passageWriter{appendRow: ex.aggregates.appendJSON}
+	case ex.Format == CSV:
+		return &passageWriter{appendRow: cellLines{',', rowtext.AppendField, ex.aggregates}.appendRow}
+	}
+	return &passageWriter{appendRow: cellLines{'\t', appendEscaped, ex.aggregates}.appendRow}
+}
+
+func (ex *Export) readOptions() []tern.ReadOption {
+	options := []tern.ReadOption{tern.Once()}
+	if ex.Period != nil {
+		options = append(options, tern.Where(tern.Between(ex.Period.From, ex.Period.Until)))
+	}
+	if ex.Shards > 1 {
+		options = append(options, tern.Where(tern.Shard(ex.Shard, ex.Shards)))
+	}
+	return options
 }
 
 // joined makes one range of pieces that touch, so a checkpoint is small however many tablets there are.
@@ -301,8 +351,12 @@ func (ex *Export) scanAll(ctx context.Context, pieces []*keys.Range, passages ch
 }
 
 func (ex *Export) scan(ctx context.Context, piece int, rows keys.Range, passages chan<- passage) error {
-	w := passageWriter{appendRow: ex.appendRow, passage: passage{piece: piece}}
+	w := ex.newPassageWriter()
+	w.passage.piece = piece
 	w.send = func(p passage) error {
+		if ex.packer != nil && p.spill == nil {
+			w.spare, p.text = p.text, ex.packer.EncodeAll(p.text, make([]byte, 0, len(p.text)/4))
+		}
 		select {
 		case passages <- p:
 			return nil
@@ -310,5 +364,5 @@ func (ex *Export) scan(ctx context.Context, piece int, rows keys.Range, passages
 			return context.Cause(ctx)
 		}
 	}
-	return w.writeAll(ex.Client.Table(ex.Table).ScanCells(ctx, tern.Range(rows.Start, rows.End), tern.Once()))
+	return w.writeAll(ex.Client.Table(ex.Table).ScanCells(ctx, tern.Range(rows.Start, rows.End), ex.readOptions()...))
 }

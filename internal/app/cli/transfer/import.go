@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
@@ -72,8 +73,10 @@ type Import struct {
 	Repeats Repeats
 
 	clock  clusterClock
-	noted  bool   // OnNote has had a note of the mapping.
-	badCRC uint32 // Of the numbers of BadLines.
+	turn   *turn        // Nil unless it is one of Files.
+	finish func() error // Unless it is nil, it is called once all is written, before the progress file goes.
+	noted  bool         // OnNote has had a note of the mapping.
+	badCRC uint32       // Of the numbers of BadLines.
 
 	escapedColumns [valueField + 1]bool // Of a Parquet file, by fieldNames: those that are bytes, or that an export wrote.
 	reread         func() io.ReadCloser // Gives the text again from its start. It is nil for a pipe.
@@ -131,6 +134,11 @@ func (im *Import) job() string {
 	return job
 }
 
+// mayChoose reports whether the import may have to choose timestamps.
+func (im *Import) mayChoose() bool {
+	return im.Timestamp == tern.ServerTime && (im.Readings == nil || im.Readings.Mapping.TimeField() == "")
+}
+
 // firstTimestamp is for the cells that have none.
 func (im *Import) firstTimestamp() tern.Timestamp {
 	if im.Timestamp == tern.ServerTime {
@@ -159,15 +167,16 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	}
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
-	if err := im.clock.follow(watching, im.Client); err != nil {
+	if err := im.clock.follow(watching, im.Client, im.mayChoose()); err != nil {
 		return err
 	}
 	earlier, err := im.load(ctx, checkpoint{Job: im.job(), Timestamp: im.firstTimestamp()})
 	if err != nil {
 		return err
 	}
+	earlier.Began = cmp.Or(earlier.Began, im.clock.now())
 	im.keepTo(earlier.TableID)
-	if err := im.checkDrops(ctx, &earlier); err != nil {
+	if err := cmp.Or(im.checkDrops(ctx, &earlier), im.turn.resume(ctx, &earlier, im.firstTimestamp(), im.mayChoose())); err != nil {
 		return err
 	}
 	reading, stopReading := outlast(ctx, readGrace)
@@ -175,13 +184,14 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	text := newCutter(ctx, reading, in, im.layout())
 	parse, blank, err := im.prepare(watching, text, earlier.Timestamp)
 	if err == nil {
+		blank.future.now = earlier.Began
 		err = im.save(earlier)
 	}
 	if err != nil {
 		return err
 	}
 
-	writing, stop := outlast(ctx, writeGrace)
+	writing, stop := outlast(admit.Background(ctx), writeGrace)
 	defer stop(nil)
 	var retried atomic.Pointer[error]
 	written := newLedger(im.Pipe)
@@ -205,7 +215,16 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	if errors.Is(err, errInterrupted) {
 		err = fmt.Errorf("%w: %w", ctx.Err(), err)
 	}
-	return im.end(err)
+	if im.finish == nil {
+		return im.end(err)
+	}
+	if err == nil {
+		err = im.finish()
+	}
+	if advised := im.end(err); !errors.Is(advised, errResumable) { // Files gives that advice once.
+		return advised
+	}
+	return err
 }
 
 // checkDrops refuses to go on from an earlier run whose cells may have been dropped since. To write them again could undo corrections.
@@ -279,6 +298,7 @@ func (im *Import) prepare(ctx context.Context, text *cutter, timestamp tern.Time
 	if err != nil {
 		return nil, blank, err
 	}
+	blank.future = futureLimit{limit: table.MaxFuture, now: im.clock.now()}
 	for _, f := range table.Families {
 		blank.families = append(blank.families, schema.Family{Name: f.Name, Aggregate: f.Aggregate, Rule: f.Rule})
 	}
@@ -348,6 +368,9 @@ func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, bl
 			return
 		}
 		c := &chunk{bytes: from.bytes, crc: from.crc, lines: from.lines, parsed: make(chan struct{}), entries: blank, err: err}
+		if im.Pipe || im.Stream {
+			c.future.now = im.clock.now()
+		}
 		if im.stampsAsItReads() && began >= earlier.Bytes && err == nil {
 			c.timestamp = stamps.next(began, im.clock.now())
 		}
@@ -394,17 +417,24 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writer
 	r.recent = versions{latest: map[uint64]version{}, resumable: earlier, stream: im.stampsAsItReads()}
 	im.Cells.Store(earlier.Cells)
 	im.Expired.Store(earlier.Expired)
+	var flushed <-chan error // Nil unless the writes before the point are being waited for.
+	var point checkpoint
 	for tick := time.Tick(saveEvery); err == nil; {
 		select {
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-tick:
-			if err = cmp.Or(r.release(ctx), writer.flush()); err == nil {
-				r.saved = r.recent.toSave(r.now, r.saved)
+			if err = r.release(ctx); err == nil && flushed == nil {
+				point, flushed = r.recent.toSave(r.now, r.saved), writer.flushLater()
+			}
+		case err = <-flushed:
+			if flushed = nil; err == nil {
+				r.saved = point.withTimestampsOf(r.saved)
 				err = im.save(r.saved)
 			}
 		case c, more := <-read.chunks:
 			if !more && r.passed {
+				im.turn.passedAll()
 				return r.release(ctx)
 			} else if !more {
 				return errChanged
@@ -436,6 +466,9 @@ func (r *course) take(ctx context.Context, c *chunk) error {
 	if err := r.report(c, r.goodCells > 0); err != nil {
 		return err
 	}
+	if err := r.turn.await(ctx, &c.entries); err != nil {
+		return err
+	}
 	r.recent.separateAll(&c.entries, r.now, !r.passed)
 	if !r.passed {
 		r.writer.add(&c.entries, false)
@@ -446,7 +479,7 @@ func (r *course) take(ctx context.Context, c *chunk) error {
 	}
 	r.now.Expired = r.Expired.Add(expired)
 	r.now.Bytes, r.now.CRC, r.now.Cells, r.now.BadLines = c.bytes, c.crc, r.Cells.Add(cells), r.BadLines.Load()
-	r.now.BadCRC = r.badCRC
+	r.now.BadCRC, r.now.Written = r.badCRC, r.turn.written()
 	r.hold(c)
 	return nil
 }
@@ -501,7 +534,7 @@ func (im *Import) report(c *chunk, anyGood bool) error {
 			im.countBad(&c.records[i])
 		}
 		im.OnBad(l.first, last, l.why)
-		if r := im.Readings; !anyGood && r != nil && r.MaxBad > 0 && im.BadLines.Load() >= r.MaxBad {
+		if r := im.Readings; !anyGood && r != nil && r.MaxBad > 0 && im.BadLines.Load() >= r.MaxBad && !schema.IsTooFarAhead(l.why) {
 			return errAllBad
 		}
 	}

@@ -2,13 +2,16 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"os"
+	"slices"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/model/keys"
 )
 
 const (
@@ -53,7 +56,9 @@ func (p *passage) dropSpill() {
 // passageWriter makes passages of a scan's cells.
 type passageWriter struct {
 	appendRow func([]byte, tern.Row) []byte
+	wide      *wideLines // In its place.
 	send      func(passage) error
+	spare     []byte // send may leave the text here, if it has done with it.
 
 	passage passage  // If it has a spill, that is the beginning of row, and it has nothing else.
 	row     tern.Row // The latest, less the cells that have been spilled.
@@ -74,13 +79,17 @@ func (w *passageWriter) writeAll(cells iter.Seq2[tern.RowCell, error]) error {
 			return err
 		}
 	}
-	w.formatRow()
+	if err := w.formatRow(); err != nil {
+		return err
+	}
 	return w.sendBefore(nil)
 }
 
 func (w *passageWriter) add(c *tern.RowCell) error {
 	if !bytes.Equal(c.Key, w.row.Key) {
-		w.formatRow()
+		if err := w.formatRow(); err != nil {
+			return err
+		}
 		if len(w.passage.text) >= chunkBytes || w.passage.spill != nil {
 			if err := w.sendBefore(c.Key); err != nil {
 				return err
@@ -93,19 +102,25 @@ func (w *passageWriter) add(c *tern.RowCell) error {
 	kept := c.Cell
 	kept.Qualifier, kept.Value = w.held[from:][:len(c.Qualifier)], w.held[from+len(c.Qualifier):]
 	w.row.Cells = append(w.row.Cells, kept)
-	if len(w.held)+len(w.row.Cells)*(heldCellBytes+len(c.Key)) < heldRowBytes {
-		return nil
+	switch size := len(w.held) + len(w.row.Cells)*(heldCellBytes+len(c.Key)); {
+	case size >= wideRowBytes && w.wide != nil:
+		return fmt.Errorf("row %s: %w", keys.Quote(c.Key), errRowTooWide)
+	case size >= heldRowBytes && w.wide == nil:
+		return w.spillRow()
 	}
-	return w.spillRow()
+	return nil
 }
 
 // formatRow moves the cells that are held to the passage's text.
-func (w *passageWriter) formatRow() {
-	if len(w.row.Cells) > 0 {
+func (w *passageWriter) formatRow() (err error) {
+	if w.wide != nil {
+		w.passage.text, err = w.wide.appendRow(w.passage.text, w.row)
+	} else if len(w.row.Cells) > 0 {
 		w.passage.text = w.appendRow(w.passage.text, w.row)
-		w.passage.cells += int64(len(w.row.Cells))
 	}
+	w.passage.cells += int64(len(w.row.Cells))
 	w.row.Cells, w.held = w.row.Cells[:0], w.held[:0]
+	return err
 }
 
 func (w *passageWriter) spillRow() (err error) {
@@ -113,12 +128,9 @@ func (w *passageWriter) spillRow() (err error) {
 		if err := w.sendBefore(w.row.Key); err != nil {
 			return err
 		}
-		if w.passage.spill, err = os.CreateTemp("", "tern-export-"); err == nil {
-			err = os.Remove(w.passage.spill.Name())
-		}
+		w.passage.spill, err = namelessFile()
 	}
-	if err == nil {
-		w.formatRow()
+	if err = cmp.Or(err, w.formatRow()); err == nil {
 		_, err = w.passage.spill.Write(w.passage.text)
 		w.passage.text = w.passage.text[:0]
 	}
@@ -142,6 +154,6 @@ func (w *passageWriter) sendBefore(next []byte) error {
 	if err := w.send(w.passage); err != nil {
 		return err
 	}
-	w.passage = passage{piece: w.passage.piece, text: make([]byte, 0, chunkBytes+chunkBytes/8)}
+	w.passage, w.spare = passage{piece: w.passage.piece, text: slices.Grow(w.spare[:0], chunkBytes+chunkBytes/8)}, nil
 	return nil
 }

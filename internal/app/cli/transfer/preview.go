@@ -14,7 +14,7 @@ func (im *Import) Preview(ctx context.Context, in io.Reader, records int64, show
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	text := newCutter(ctx, ctx, in, im.layout())
-	if err := im.clock.follow(ctx, im.Client); err != nil {
+	if err := im.clock.follow(ctx, im.Client, false); err != nil {
 		return err
 	}
 	parse, blank, err := im.prepare(ctx, text, im.firstTimestamp())

@@ -67,10 +67,11 @@ func (r *course) release(ctx context.Context) error {
 	if last := saved.lastReservation(); len(b.spans) > 0 {
 		asked := slices.Clone(b.spans)
 		asked[0].From = max(asked[0].From, int64(last.Until+last.Shift))
-		starts, err := r.Client.ReserveTimestamps(ctx, r.Table, asked)
+		starts, err := r.reserve(ctx, asked)
 		if err != nil {
 			return err
 		}
+		saved.Written.Reserved, r.now.Written.Reserved = r.turn.written().Reserved, r.turn.written().Reserved
 		for i, span := range b.spans {
 			saved.addReservation(reservation{Until: tern.Timestamp(span.From + span.Micros), Shift: tern.Timestamp(starts[i] - span.From)})
 		}
@@ -90,13 +91,13 @@ func (r *course) release(ctx context.Context) error {
 	return nil
 }
 
-// await returns once a put, which gets a whole millisecond, would be no older than highest.
+// await returns once a put on any server, which gets a whole millisecond, would be no older than highest.
 // It counts from the chunk's own timestamp at the earliest, so that a clock which is set back stalls nothing.
 func (r *course) await(ctx context.Context, own, highest tern.Timestamp) error {
-	if r.Timestamp != tern.ServerTime || highest <= max(own, r.awaited) {
+	now := max(max(r.clock.now(), own)-r.clock.lead(), r.awaited)
+	if r.Timestamp != tern.ServerTime || ceilMillisecond(highest) <= now {
 		return nil
 	}
-	now := max(r.clock.now(), own, r.awaited)
 	r.awaited = ceilMillisecond(highest)
 	return backoff.Sleep(ctx, time.Duration(r.awaited-now)*time.Microsecond)
 }

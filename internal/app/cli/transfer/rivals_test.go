@@ -182,6 +182,34 @@ func TestBugAnImportFallsBetweenThePutsAroundItWhateverItsClock(t *testing.T) {
 	}
 }
 
+// B1065. The servers' clocks all count as right. Each has one row, so some row's is ahead of the catalog's server, or behind.
+func TestBugAnImportFallsBetweenThePutsOfServersWhoseClocksDiffer(t *testing.T) {
+	var lead time.Duration
+	r := rigWith(t, clustertest.Options{ServerClock: func() clock.Machine {
+		lead += 300 * time.Millisecond
+		return offsetClock{clock.OrProcess(nil), lead}
+	}})
+	rows := [][]byte{[]byte("a"), []byte("b"), []byte("c")}
+	for _, stream := range []bool{false, true} {
+		im := &Import{Job: r.job(fmt.Sprint(stream), CSV, rows[1:]...), Timestamp: tern.ServerTime, Stream: stream}
+		put := func(value string) {
+			time.Sleep(2 * time.Millisecond)
+			for _, row := range rows {
+				testkit.Check(t, r.client.Table(im.Table).Apply(t.Context(), row, tern.Put("f", []byte("v"), tern.ServerTime, []byte(value))))
+			}
+			time.Sleep(2 * time.Millisecond)
+		}
+		put("before")
+		testkit.Check(t, im.Run(t.Context(), strings.NewReader("key,f:v\na,imported\nb,imported\nc,imported\n")))
+		put("after")
+		var values string
+		for _, c := range r.cells(im.Table) {
+			values += c[strings.Index(c, "="):]
+		}
+		testkit.Equal(t, "the versions", values, strings.Repeat("=after=imported=before", len(rows)))
+	}
+}
+
 // B420. The other export's progress is in another file, so its fresh start leaves the first's.
 func TestBugAnExportResumesNoFileThatAnotherHasWritten(t *testing.T) {
 	r := newRig(t)

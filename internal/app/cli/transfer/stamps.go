@@ -89,8 +89,14 @@ func (v *versions) toSave(now, saved checkpoint) checkpoint {
 	if v.stream && len(v.latest) > 0 {
 		now = v.resumable
 	}
-	now.Stamps, now.Reserved = stampsBeyond(saved.Stamps, now.Bytes), saved.Reserved
-	return now
+	return now.withTimestampsOf(saved)
+}
+
+// withTimestampsOf gives a point the timestamps that have been saved for the lines after it.
+func (c *checkpoint) withTimestampsOf(saved checkpoint) checkpoint {
+	point := *c
+	point.Stamps, point.Reserved = stampsBeyond(saved.Stamps, c.Bytes), saved.Reserved
+	return point
 }
 
 // toSaveAtEnd is toSave when the input has broken off. The next line gets a new stamp, unless an earlier run has gone further.

@@ -77,12 +77,19 @@ type checkpoint struct {
 	BadLines  int64          `json:"bad_lines,omitzero"`
 	BadCRC    uint32         `json:"bad_crc,omitzero"`   // Of those lines' numbers.
 	Expired   int64          `json:"expired,omitzero"`   // Of Cells.
+	Began     tern.Timestamp `json:"began,omitzero"`     // See futureLimit.
 	Timestamp tern.Timestamp `json:"timestamp,omitzero"` // For cells that have none.
 	Stamps    []stamp        `json:"stamps,omitempty"`   // In its place, for the lines of a stream after Bytes that may have been written.
 	Reserved  []reservation  `json:"reserved,omitempty"` // Each is saved before it is used.
 
+	// Of an import of several files.
+	Run     int    `json:"run,omitzero"` // For the whole, the number of its latest run. For a file, that of the run which wrote its first line.
+	Written extent `json:"written,omitzero"`
+
 	// Of an export.
-	Left []keys.Range `json:"left,omitempty"`
+	Left    []keys.Range `json:"left,omitempty"`
+	Period  *Period      `json:"period,omitempty"`
+	Columns []string     `json:"columns,omitempty"` // See wideColumns.
 }
 
 // parquetExport is the job that starts afresh unless it is told to resume.
@@ -148,6 +155,8 @@ func (j *Job) save(c checkpoint) error {
 	return nil
 }
 
+var errResumable = errors.New("To go on, run the same command with --resume")
+
 // end removes the progress file of a job that has finished, and otherwise says how to go on.
 func (j *Job) end(err error) error {
 	switch {
@@ -156,7 +165,7 @@ func (j *Job) end(err error) error {
 	case errors.Is(err, errTooOld), errors.Is(err, errAllBad): // To resume would use the same timestamp, or flags.
 		return errors.Join(err, os.Remove(j.ProgressFile))
 	case err != nil:
-		return fmt.Errorf("%w\nTo go on, run the same command with --resume", err)
+		return fmt.Errorf("%w\n%w", err, errResumable)
 	}
 	return os.Remove(j.ProgressFile)
 }

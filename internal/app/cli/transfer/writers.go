@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/terntables/tern"
 )
 
@@ -88,6 +90,26 @@ func (ws *writers) each(use func(*tern.BulkWriter) error) error {
 }
 
 func (ws *writers) flush() error { return ws.each((*tern.BulkWriter).Flush) }
+
+// flushLater is flush, but lets more be added meanwhile: one dead server must not hold up the rows of the others.
+func (ws *writers) flushLater() <-chan error {
+	var flushing errgroup.Group
+	var begun sync.WaitGroup
+	for i, bulk := range ws.bulk {
+		begun.Add(1)
+		ws.queues[i] <- func() {
+			defer begun.Done()
+			failure := ws.failures[i]
+			flushing.Go(func() error { return cmp.Or(failure, bulk.Flush()) })
+		}
+	}
+	flushed := make(chan error, 1)
+	go func() {
+		begun.Wait()
+		flushed <- flushing.Wait()
+	}()
+	return flushed
+}
 
 func (ws *writers) close() error {
 	for _, queue := range ws.queues {

@@ -34,6 +34,8 @@ type node struct{}
 
 func (node) OfNode() error { return nil }
 
+func (node) Caller() access.Caller { return access.Caller{} }
+
 func (node) Admitted() bool { return true }
 
 func (node) Authorize(ctx context.Context, _ string, _ any) (context.Context, error) { return ctx, nil }
@@ -51,6 +53,8 @@ func (b bearer) OfNode() error {
 	}
 	return errBadToken
 }
+
+func (b bearer) Caller() access.Caller { return access.Caller{Token: b.keyring.find(b.hash)} }
 
 func (b bearer) Admitted() bool { return b.keyring.Holds(b.hash) }
 

@@ -19,6 +19,7 @@ func Cores() workclass.Machine {
 	if !c.last.read() {
 		return nil
 	}
+	c.bells = newBells(workclass.Cores())
 	if os.Getenv("GOMAXPROCS") == "" {
 		c.processors = fitProcessors(processTime)
 	}
@@ -26,6 +27,7 @@ func Cores() workclass.Machine {
 }
 
 type cores struct {
+	bells
 	last       coreTimes
 	processors *processors // Nil if the operator has set their number.
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
+	"github.com/terntables/tern/internal/gateway/bigtable/pulse"
+	"github.com/terntables/tern/internal/gateway/bigtable/rowcodec"
 )
 
 // Small writes get no goroutine, context or ping of their own. They join the gateway's one queue, and leave it together as a
@@ -19,7 +21,7 @@ const (
 	// A round begins at once if under promptCalls are being written, so a few writers never wait. Otherwise it
 	// waits for the next beat, or until it is as large as those: callers who await each answer have then all come back.
 	promptCalls = 8
-	// A busy log sends single rows at each multiple of gatherBeat. Rounds begin gatherLead earlier, and so mostly wait here instead of there.
+	// A busy log sends single rows at multiples of gatherBeat. Rounds begin gatherLead earlier, and so mostly wait here instead of there.
 	gatherBeat = 3 * time.Millisecond
 	gatherLead = 1500 * time.Microsecond
 	// One sync of a log answers nearly all the calls at once. So what counts is the most that were being written within peakLife.
@@ -96,7 +98,7 @@ func (d *deadlines) narrow(other deadlines) bool {
 	if other.first.After(d.last) || other.last.Before(d.first) {
 		return false
 	}
-	if d.last = earlier(d.last, other.last); other.first.After(d.first) {
+	if d.last = pulse.Earlier(d.last, other.last); other.first.After(d.first) {
 		d.first = other.first
 	}
 	return true
@@ -106,16 +108,16 @@ func (d *deadlines) narrow(other deadlines) bool {
 func (a *arrival) deadlines(limit time.Duration) deadlines {
 	timeout := limit
 	if a.Timeout > 0 {
-		timeout = max(timeoutOf(a.since.Add(a.Timeout).Sub(a.read), limit), 0)
+		timeout = max(timeoutOf(a.Since.Add(a.Timeout).Sub(a.Came), limit), 0)
 	}
-	return deadlines{a.read.Add(timeout - min(timeout/lostTimeShare, maxLostTime)), a.read.Add(timeout)}
+	return deadlines{a.Came.Add(timeout - min(timeout/lostTimeShare, maxLostTime)), a.Came.Add(timeout)}
 }
 
 func (b *batch) token() string { return b.calls[0].Authorization }
 
 // hold keeps a call until the reader has caught up, since it may turn out to be a small write, or to have been cancelled.
 func (c *connection) hold(a arrival) bool {
-	if c.meter != nil && !c.meter.lifted.Load() { // The reader goes on only once this call is answered.
+	if c.meter.Metering() { // The reader goes on only once this call is answered.
 		return false
 	}
 	// A connection's calls mostly have the same long headers, of which one copy is held.
@@ -135,21 +137,33 @@ func (c *connection) CaughtUp() {
 	if len(c.held) == 0 {
 		return
 	}
-	silent := 0
+	silent, rest := 0, c.resting.length
 	c.heldBytes, c.heldHeader = 0, grpcconn.Header{}
 	c.held = slices.DeleteFunc(c.held, func(a arrival) bool {
-		if !a.method.merged || !a.Plain() || !c.caller.Known.Load() || a.Size() > maxHeldHeaderBytes {
+		if c.resting.length = 0; c.shed(&a) {
+			return true
+		}
+		mayAsk := a.isRead() && c.kinds.Load() != nil
+		if !a.method.merged && !mayAsk || !a.Plain() || !c.caller.Known.Load() || a.Size() > maxHeldHeaderBytes {
 			c.serveAlone(a)
 			return true
 		}
 		request, isSilent := a.Whole()
 		if isSilent && silent < maxSilentCalls {
-			silent++
+			silent, c.resting.length = silent+1, rest
 			return false
 		}
-		if request == nil || len(request) > smallBytes || a.Cancelled() || !c.enqueue(a, request) {
-			c.serveAlone(a)
+		switch {
+		case request == nil || len(request) > smallBytes || a.Cancelled():
+		case mayAsk:
+			if c.ask(a, request) {
+				return true
+			}
+		case a.isBatch() && rowcodec.Head(request).HasSeveralEntries():
+		case c.enqueue(a, request):
+			return true
 		}
+		c.serveAlone(a)
 		return true
 	})
 	if cap(c.held) > 4*maxSilentCalls {
@@ -180,6 +194,7 @@ func (c *connection) enqueue(a arrival, request []byte) bool {
 	b.calls, b.writes = append(b.calls, a), append(b.writes, SmallWrite{a.Method, request})
 	b.bytes += len(request)
 	q.waiting++
+	c.resting.queued(a.Came, q.peak >= crowdCalls && q.gathers(a.Came))
 	return true
 }
 

@@ -24,12 +24,12 @@ type ClientFor func(ctx context.Context, token string) (*client.Client, error)
 type PerCaller func(*client.Client) any
 
 // handlersFor returns what is to serve a call, if its caller is known.
-func (s *Server) handlersFor(ctx context.Context, a *arrival) (any, error) {
+func (s *Server) handlersFor(ctx context.Context, a *arrival) (any, *client.Client, error) {
 	c, err := s.clientFor(ctx, tokenOf(a.Stream))
 	if around, ok := a.method.handlers.(PerCaller); ok && err == nil {
-		return around(c), nil
+		return around(c), c, nil
 	}
-	return a.method.handlers, err
+	return a.method.handlers, c, err
 }
 
 func tokenOf(call *grpcconn.Stream) string { return access.Bearer(call.Authorization) }

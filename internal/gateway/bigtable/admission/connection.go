@@ -17,6 +17,10 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
+	"github.com/terntables/tern/internal/gateway/bigtable/pulse"
+	"github.com/terntables/tern/internal/gateway/bigtable/stranger"
+	"github.com/terntables/tern/internal/observe/slowlog"
+	"github.com/terntables/tern/internal/rpc/secure"
 )
 
 // greetingTimeout bounds a connection's handshake and preface.
@@ -39,7 +43,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 			return err
 		}
 		retry = backoff.Backoff{}
-		c := &connection{Conn: accepted, server: s, starting: make(chan struct{}, grpcconn.MaxRefusals)}
+		c := &connection{Conn: accepted, server: s, host: slowlog.HostOf(accepted.RemoteAddr()), starting: make(chan struct{}, grpcconn.MaxRefusals)}
 		c.caller.Evict = c.close
 		if s.connections.Admit(ctx, &c.caller) != nil || !s.add(c) {
 			c.close()
@@ -86,20 +90,24 @@ func (s *Server) stop(each func(*connection)) {
 type connection struct {
 	net.Conn
 	server *Server
+	host   string
 	caller budget.Caller
 	link   budget.Link
 
 	// These are set under mu, before anything has been read but TLS's handshake.
 	grpc  *grpcconn.Conn
-	meter *meter // Nil without TLS.
+	meter *stranger.Meter // Nil without TLS.
 
 	starting   chan struct{}   // Has an element for each call that has a goroutine, and whose caller is yet to be identified.
 	held       []arrival       // Calls that have yet to be looked at, or whose requests have yet to come. Only the reader uses it.
 	heldHeader grpcconn.Header // Of the last of those that have long headers,
 	heldBytes  int             // and what all such headers take.
 	batch      *batch          // The one that its small writes are joining, or nil.
+	reading    atomic.Bool     // The reader has acted on all that it has read, and is asking the socket for more.
 	lags       atomic.Bool     // See maxPingWait.
+	resting    resting         // Only the reader uses it.
 	unread     unread
+	kinds      atomic.Pointer[[]*kind] // Of its latest gets, or nil.
 	backlog    atomic.Pointer[backlog] // The latest. Nil until the process or the reading has paused.
 
 	mu    sync.Mutex // Guards the fields below.
@@ -108,18 +116,21 @@ type connection struct {
 
 func (c *connection) serve() {
 	s := c.server
-	defer s.pulse.hold()()
+	defer s.pulse.Hold()()
 	defer c.close()
 	_ = c.SetDeadline(time.Now().Add(greetingTimeout)) // It fails only on a socket that is closed.
 	var socket net.Conn = c
-	var m *meter
+	var m *stranger.Meter
 	if s.tls != nil {
 		hello := &budget.Hello{Conn: c}
-		encrypted, _, err := s.tls.ServerHandshake(hello)
+		encrypted, err := secure.Gathering(hello, func(socket net.Conn) (net.Conn, error) {
+			encrypted, _, err := s.tls.ServerHandshake(socket)
+			return encrypted, err
+		})
 		if err != nil {
 			return
 		}
-		socket, m = encrypted, newMeter(c, hello)
+		socket, m = encrypted, stranger.NewMeter(s.strangers, hello, c.close)
 	}
 	c.mu.Lock()
 	c.grpc, c.meter = grpcconn.New(socket, c), m
@@ -139,7 +150,7 @@ func (c *connection) close() {
 		conn.Close()
 	}
 	if m != nil {
-		m.close()
+		m.Close()
 	}
 	c.server.connections.Release(&c.caller)
 	_ = c.Close()
@@ -162,11 +173,11 @@ func (c *connection) TryWrite(p []byte) (n int) {
 
 // Frame implements grpcconn.Handler.
 func (c *connection) Frame(h http2.FrameHeader) error {
-	if c.meter == nil || c.meter.lifted.Load() {
+	if !c.meter.Metering() {
 		return nil
 	}
 	c.grpc.Flush()
-	return c.meter.await(h)
+	return c.meter.Await(h)
 }
 
 // Begin implements grpcconn.Handler.
@@ -176,8 +187,8 @@ func (c *connection) Begin(stream *grpcconn.Stream) {
 		stream.End(unimplemented(stream.Method))
 		return
 	}
-	a.dating = c.server.pulse.date()
-	a.since = earlier(a.since, c.behind().since)
+	a.Dating = c.server.pulse.Date()
+	a.Since = pulse.Earlier(a.Since, c.behind().since)
 	if !c.hold(a) {
 		c.serveAlone(a)
 	}
@@ -202,8 +213,8 @@ func (c *connection) Ended(last http2.FrameHeader, succeeded bool) {
 		c.caller.Known.Store(true)
 		c.server.handshakes.Trust(c.RemoteAddr())
 	}
-	if c.meter != nil && !c.meter.lifted.Load() {
-		c.meter.ended(last)
+	if c.meter.Metering() {
+		c.meter.Ended(last)
 	}
 }
 

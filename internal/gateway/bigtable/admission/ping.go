@@ -20,7 +20,10 @@ func CallerWaits(ctx context.Context) error {
 	c := callOf(ctx)
 	c.caller.Await(aheadOfPingBytes) // It holds room for its request meanwhile.
 	defer c.caller.Arrived()
-	return c.connection.ping(ctx)
+	asked := time.Now()
+	err := c.connection.ping(ctx)
+	c.ticket.Awaited(time.Since(asked), err == nil)
+	return err
 }
 
 // ping returns nil if ctx has not ended by the time that the caller has answered a new ping.

@@ -24,6 +24,7 @@ type read struct {
 	cancel  context.CancelCauseFunc
 	place   budget.Caller
 	account charge.Account
+	kind    *kind // Nil unless it may be a get.
 
 	mu            sync.Mutex // Guards the fields below.
 	table         string     // As the caller wrote it.

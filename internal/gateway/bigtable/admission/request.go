@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
+	"github.com/terntables/tern/internal/gateway/bigtable/instances"
 	"github.com/terntables/tern/internal/gateway/bigtable/translate"
 )
 
@@ -27,8 +28,12 @@ type selfDecoding interface {
 func (c *call) RecvMsg(message any) error {
 	c.releaseRequest() // The message before.
 	size, err := c.readLength()
+	if err == nil {
+		err = c.enter(size)
+	}
 	if err == nil && size > smallBytes {
 		err = c.takeForRequest(c.server.requests, int64(size))
+		c.ticket.GotRoom()
 	}
 	if err == nil && size > smallBytes {
 		err = c.awaitCollector(size)
@@ -46,15 +51,22 @@ func (c *call) RecvMsg(message any) error {
 		if err := c.checkRight(encoded); err != nil {
 			return err
 		}
+		if err := c.ticket.Work(c.ctx, Timeout(c.ctx)); err != nil {
+			return err
+		}
 	}
-	if err := c.decode(encoded, message.(proto.Message)); err != nil {
+	err = c.decode(encoded, message.(proto.Message))
+	if c.ticket.Pause(); err != nil {
 		return err
 	}
-	if err := c.server.checkInstances(message); err != nil {
-		return err
+	if host := c.server.Host; host != nil {
+		if err := instances.Check(message, host.CheckInstance); err != nil {
+			return err
+		}
 	}
 	if request, ok := message.(*bigtablepb.ReadRowsRequest); ok && c.read != nil {
 		c.read.isOf(request.GetTableName())
+		c.read.kind = c.kindOf(encoded)
 	}
 	return nil
 }
@@ -119,6 +131,9 @@ func (c *call) uncountedBytes() int {
 
 func (c *call) takeForRequest(room *budget.Budget, amount int64) error {
 	c.rooms = append(c.rooms, room)
+	if room.Wanted() {
+		c.ticket.Pause()
+	}
 	return c.take(room, amount)
 }
 

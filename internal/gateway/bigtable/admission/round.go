@@ -9,11 +9,16 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/gateway/bigtable/pulse"
 )
 
-// maxPingWait is how long the connections of a round wait for each other's answers to its pings.
-// One that has taken longer is not waited for until it has been in time again.
-const maxPingWait = 2 * time.Millisecond
+const (
+	// maxPingWait is how long the connections of a round wait for each other's answers to its pings.
+	// One that has taken longer is not waited for until it has been in time again.
+	maxPingWait = 2 * time.Millisecond
+	// Those that are left then wait for each other as long, up to so many times. Busy or distant callers thus still share calls.
+	laggardTurns = 4
+)
 
 var errOneGivenUp = errs.New(errs.Busy, "not sent, because a write that shared its call was given up")
 
@@ -51,8 +56,13 @@ func (r *round) run() {
 		b.answered = connections[b.connection]
 		b.caller.Await(aheadOfPingBytes)
 	}
-	if len(connections) > 1 {
-		r.splitOffLaggards()
+	r.takeTurn(0)
+}
+
+// takeTurn writes the batches whose pings are answered in time, and leaves the others to the next turn.
+func (r *round) takeTurn(turn int) {
+	if first := r.batches[0].connection; slices.ContainsFunc(r.batches, func(b *batch) bool { return b.connection != first }) {
+		r.splitOffLaggards(turn)
 	}
 	if len(r.batches) > 0 {
 		r.write()
@@ -70,13 +80,13 @@ func ping(batches []*batch) map[*connection]<-chan struct{} {
 	return answered
 }
 
-// splitOffLaggards gives each connection that does not answer in time a round of its own.
-func (r *round) splitOffLaggards() {
+// splitOffLaggards gives the connections that do not answer in time another round: one for all, or after the last turn one each.
+func (r *round) splitOffLaggards(turn int) {
 	timer := time.NewTimer(maxPingWait)
 	defer timer.Stop()
 waiting:
 	for _, b := range r.batches {
-		if !b.connection.lags.Load() {
+		if turn > 0 || !b.connection.lags.Load() {
 			select {
 			case <-b.answered:
 			case <-timer.C:
@@ -84,20 +94,24 @@ waiting:
 			}
 		}
 	}
-	laggards := map[*connection][]*batch{}
+	laggards, late := map[*connection][]*batch{}, turn > 0 && time.Since(r.asked) >= maxPingWait
 	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
 		select {
 		case <-b.answered:
-			b.connection.lags.Store(false)
+			b.connection.lags.Store(late)
 			return false
 		default:
-			b.connection.lags.Store(true)
-			laggards[b.connection] = append(laggards[b.connection], b)
+			var own *connection
+			if b.connection.lags.Store(true); turn == laggardTurns {
+				own = b.connection
+			}
+			laggards[own] = append(laggards[own], b)
 			return true
 		}
 	})
 	for _, batches := range laggards {
-		r.server.spawn((&round{server: r.server, batches: batches, due: r.due, asked: r.asked}).write)
+		next := &round{server: r.server, batches: batches, due: r.due, asked: r.asked}
+		r.server.spawn(func() { next.takeTurn(turn + 1) })
 	}
 }
 
@@ -238,7 +252,7 @@ func (m *merge) deadline() (_ time.Time, suitsAll bool) {
 	for _, b := range m.batches {
 		for i := range b.calls {
 			own := b.calls[i].deadlines(maxUnrepeatedWait)
-			if due.last = earlier(due.last, own.last); own.first.After(due.first) {
+			if due.last = pulse.Earlier(due.last, own.last); own.first.After(due.first) {
 				due.first = own.first
 			}
 		}
@@ -254,14 +268,14 @@ func (m *merge) write() (outcomes []error, ended bool) {
 	defer release()
 	ctx, makeWay := context.WithCancelCause(ctx)
 	defer makeWay(nil)
-	first := m.batches[0].calls[0].dating
+	first := m.batches[0].calls[0].Dating
 	for _, b := range m.batches {
 		b.yield(makeWay)
 		for i := range b.calls {
-			first.since, first.beat = earlier(first.since, b.calls[i].since), max(first.beat, b.calls[i].beat)
+			first = first.With(b.calls[i].Dating)
 		}
 	}
-	ctx, cancel := s.pulse.permit(ctx, s.Host, first, func() error { return cmp.Or(m.checkWaiting(), m.checkCaughtUp()) })
+	ctx, cancel := s.pulse.Permit(ctx, s.Host, first, func() error { return cmp.Or(m.checkWaiting(), m.checkCaughtUp()) })
 	defer cancel()
 	outcomes = m.Write(client.WithCaller(ctx, client.Caller{Asked: r.asked, Waits: m.askAgain}))
 	for _, b := range m.batches {

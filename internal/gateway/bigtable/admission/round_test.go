@@ -6,13 +6,14 @@ import (
 
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
+	"github.com/terntables/tern/internal/gateway/bigtable/pulse"
 )
 
 func TestARoundHasOneTokenAndADeadlineThatSuitsAllItsCalls(t *testing.T) {
 	r, now := testkit.Rand(t), time.Now()
 	batches := make([]*batch, 500)
 	for i := range batches {
-		a := arrival{Stream: new(grpcconn.Stream), dating: dating{read: now, since: now}}
+		a := arrival{Stream: new(grpcconn.Stream), Dating: pulse.Dating{Came: now, Since: now}}
 		a.Authorization, a.Timeout = []string{"", "one", "other"}[r.IntN(3)], time.Duration(r.IntN(2000))*time.Millisecond
 		batches[i] = &batch{calls: []arrival{a}, due: a.deadlines(maxWriteWait), bytes: r.IntN(smallBytes)}
 	}

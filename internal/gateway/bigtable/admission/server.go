@@ -18,7 +18,12 @@ import (
 
 	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
+	"github.com/terntables/tern/internal/gateway/bigtable/pulse"
+	"github.com/terntables/tern/internal/gateway/bigtable/rowcodec"
+	"github.com/terntables/tern/internal/gateway/bigtable/stranger"
+	"github.com/terntables/tern/internal/gateway/intake"
 	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
 
@@ -60,9 +65,19 @@ const (
 	maxIdleWorkers = 256
 )
 
+// Host is the server that a gateway belongs to.
+type Host interface {
+	pulse.Lease
+	// These are those of its cluster's instances.Taken.
+	KnowsInstance(schema.Instance) bool
+	CheckInstance(schema.Instance) error
+}
+
 // Server is a gRPC server whose calls all go through its budgets.
 type Server struct {
-	Host Host // May be nil. It is set before Serve.
+	// These may be set before Serve.
+	Host   Host // May be nil.
+	Intake *intake.Intake
 
 	connections, strangers, calls, reads, requests, fields, copies, answers, memory, unanswered *budget.Budget
 
@@ -70,8 +85,10 @@ type Server struct {
 	tls        credentials.TransportCredentials // May be nil.
 	handshakes budget.Handshakes
 	slowReads  slowReads
-	pulse      pulse
+	pulse      pulse.Pulse
 	bulk       bulkQueue
+	asked      atomic.Int32 // See maxAsked.
+	rows       rowcodec.Pool
 	clientFor  ClientFor
 	timed      *metrics.Calls
 
@@ -100,11 +117,12 @@ type method struct {
 // NewServer returns one with no services, that times its calls. It speaks TLS unless config is nil.
 func NewServer(config *tls.Config, clientFor ClientFor, timed *metrics.Calls) *Server {
 	s := &Server{
+		Intake:      intake.New(nil),
 		clientFor:   clientFor,
 		timed:       timed,
 		heap:        budget.ProcessHeap,
 		connections: budget.Connections(maxConnections),
-		strangers:   budget.New("callers without a token", 2*maxStrangers), // They may hold half.
+		strangers:   stranger.NewBudget(),
 		calls:       budget.NewWithReserve("calls", maxCalls, maxCalls/readsShare),
 		reads:       budget.New("reads", maxReads),
 		requests:    budget.NewWithReserve("large requests", maxRequestBytes, maxRequestBytes/readsShare).PassOnWithin(unaskedBytes),

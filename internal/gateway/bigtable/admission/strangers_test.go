@@ -28,6 +28,7 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable/grpcconn"
+	"github.com/terntables/tern/internal/gateway/bigtable/stranger"
 	"github.com/terntables/tern/internal/observe/metrics"
 )
 
@@ -161,7 +162,7 @@ func TestAStrangerWhoDoesNotReadIsNotReadFrom(t *testing.T) {
 func TestStrangersWhoHaveCalledAreFewAndKeepNobodyOut(t *testing.T) {
 	l := serveTLS(t)
 	var closed atomic.Int32
-	for range 2 * maxStrangers {
+	for range 2 * stranger.MaxPlaces {
 		conn, framer := l.stranger(t)
 		go func() {
 			for _, err := framer.ReadFrame(); err == nil; {
@@ -171,7 +172,7 @@ func TestStrangersWhoHaveCalledAreFewAndKeepNobodyOut(t *testing.T) {
 		}()
 		_ = badCall(framer, 1)
 	}
-	for began := time.Now(); closed.Load() < maxStrangers; time.Sleep(10 * time.Millisecond) {
+	for began := time.Now(); closed.Load() < stranger.MaxPlaces; time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > 30*time.Second {
 			t.Fatalf("only %d connections were closed", closed.Load())
 		}
@@ -255,29 +256,5 @@ func TestCancelledCallsDoNotStopAConnection(t *testing.T) {
 	for i := range uint32(10 * grpcconn.MaxRefusals) {
 		testkit.Check(t, sendCall(framer, 2*i+3, "authorization", "Bearer good"))
 		testkit.Check(t, framer.WriteRSTStream(2*i+3, http2.ErrCodeCancel))
-	}
-}
-
-// The end of a call renews the allowance. gRPC reads on after a frame that names an old call, so a stranger
-// could name the one whose answer is about to be written, and gain two calls for each answer that it reads.
-func TestAStrangerGainsNothingByNamingAnOldCall(t *testing.T) {
-	m, next, answered := new(meter), uint32(1), uint32(0)
-	send := func(kind http2.FrameType, id uint32) bool {
-		_, ok := m.charge(http2.FrameHeader{Type: kind, StreamID: id})
-		return ok
-	}
-	for range 100 {
-		for range 2 {
-			if send(http2.FrameHeaders, next) && send(http2.FrameRSTStream, next) {
-				next += 2
-			}
-		}
-		if old := 2*answered + 1; old < next && send(http2.FrameHeaders, old) {
-			m.ended(http2.FrameHeader{Type: http2.FrameHeaders, StreamID: old})
-			answered++
-		}
-	}
-	if unanswered := next/2 - answered; unanswered > strangerAllowance/callCost {
-		t.Errorf("gRPC may hold the answers to %d calls", unanswered)
 	}
 }

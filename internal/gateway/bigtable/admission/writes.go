@@ -100,7 +100,7 @@ func (h *holder) evict() {
 	if stalled && makeWay != nil {
 		makeWay(errWriteMadeWay)
 	} else if stalled {
-		h.connection.caller.Evict()
+		h.closeIfStalled()
 	}
 }
 

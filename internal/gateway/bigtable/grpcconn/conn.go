@@ -71,15 +71,18 @@ type TryWriter interface {
 
 // Conn is safe for concurrent use.
 type Conn struct {
-	socket  net.Conn
-	try     TryWriter // The socket, or nil.
-	handler Handler
-	written notify.Signal // Wakes the reader while it is throttled.
+	socket   net.Conn
+	try      TryWriter // The socket, or nil.
+	handler  Handler
+	written  notify.Signal // Wakes the reader while it is throttled.
+	needed   notify.Signal // Wakes it while it rests.
+	restEnds *time.Timer   // Nil until it has rested.
 
 	mu      sync.Mutex         // Guards the fields below, and those of the streams.
 	streams map[uint32]*Stream // Those that are neither cancelled nor ended.
 	handled int                // Calls that have been given to the handler, and not ended.
 	lastID  uint32             // The highest stream that has begun.
+	waiting int                // Handlers that wait for the caller, or for room.
 	closed  bool
 	// refusing says that the caller has heard that it must make no more calls.
 	refusing bool
@@ -95,7 +98,7 @@ type Conn struct {
 
 // New returns a connection that does nothing until Serve.
 func New(socket net.Conn, h Handler) *Conn {
-	c := &Conn{socket: socket, handler: h, written: notify.NewSignal(), streams: map[uint32]*Stream{}}
+	c := &Conn{socket: socket, handler: h, written: notify.NewSignal(), needed: notify.NewSignal(), streams: map[uint32]*Stream{}}
 	c.try, _ = socket.(TryWriter)
 	c.window, c.streamWindow = initialWindowBytes, initialWindowBytes
 	c.encoder = hpack.NewEncoder(&c.encoded)
@@ -133,6 +136,7 @@ func (c *Conn) Ping() <-chan struct{} {
 func (c *Conn) sendPing() {
 	if c.pinged, c.nextPing = c.nextPing, nil; c.pinged != nil {
 		c.pings++
+		c.needed.Raise()
 		c.putNumbers(http2.FramePing, 0, uint32(c.pings>>32), uint32(c.pings))
 	}
 }
@@ -145,6 +149,28 @@ func (c *Conn) endPings() {
 		}
 	}
 	c.pinged, c.nextPing = nil, nil
+}
+
+// Rest is for the goroutine that reads. It returns after some time, or as soon as anything waits for what the caller sends.
+// If it has to wait at all, it first calls before.
+func (c *Conn) Rest(length time.Duration, before func()) {
+	c.mu.Lock()
+	needed := c.pinged != nil || c.waiting > 0 || c.closed
+	select {
+	case <-c.needed:
+	default:
+	}
+	if c.mu.Unlock(); needed {
+		return
+	}
+	if before(); c.restEnds == nil {
+		c.restEnds = time.NewTimer(length)
+	}
+	c.restEnds.Reset(length)
+	select {
+	case <-c.restEnds.C:
+	case <-c.needed:
+	}
 }
 
 // Drain tells the caller to make no more calls, and returns once it has heard. The connection closes when its calls have ended.
@@ -177,4 +203,5 @@ func (c *Conn) Close() {
 	}
 	c.endPings()
 	c.written.Raise()
+	c.needed.Raise()
 }

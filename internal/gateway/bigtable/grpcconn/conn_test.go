@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,7 +33,8 @@ type echo struct {
 	conn    *Conn
 	result  *status.Status
 	delay   time.Duration
-	ctx     context.Context // Of its calls. May be nil.
+	ctx     context.Context         // Of its calls. May be nil.
+	wrap    func(net.Conn) net.Conn // Is applied to its socket. May be nil.
 	running sync.WaitGroup
 }
 
@@ -74,6 +76,9 @@ func (e *echo) start(t *testing.T) net.Conn {
 	l, accepted := bufconn.Listen(4<<20), make(chan struct{})
 	e.running.Go(func() {
 		socket, _ := l.Accept()
+		if e.wrap != nil {
+			socket = e.wrap(socket)
+		}
 		e.conn = New(halting{socket}, e)
 		close(accepted)
 		e.conn.Serve()
@@ -326,5 +331,43 @@ func TestACallThatEndsWithinAMessageIsNotCalledCancelled(t *testing.T) {
 		testkit.Check(t, c.WriteData(1, true, append(prefixOf(make([]byte, 10)), make([]byte, 10)...)))
 		_, end := c.outcome()
 		testkit.Equal(t, "the call's end", end, "reset INTERNAL_ERROR")
+	})
+}
+
+// drowsy is a socket whose reader rests for an hour before each read, once it has been told to.
+type drowsy struct {
+	net.Conn
+	server *echo
+	rests  atomic.Bool
+}
+
+func (d *drowsy) Read(p []byte) (int, error) {
+	if d.rests.Load() {
+		d.server.conn.Rest(time.Hour, func() {})
+	}
+	return d.Conn.Read(p)
+}
+
+func TestAReaderRestsOnlyWhileNothingWaitsForTheCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := new(echo)
+		socket := &drowsy{server: e}
+		e.wrap = func(c net.Conn) net.Conn { socket.Conn = c; return socket }
+		call, began := e.dial(t), time.Now()
+		ask := func(bytes int) {
+			_, err := call(t.Context(), make([]byte, bytes))
+			testkit.Check(t, err)
+			synctest.Wait()
+		}
+		ask(1)
+		socket.rests.Store(true)
+		ask(900 << 10) // It needs credit both ways.
+		<-e.conn.Ping()
+		testkit.Equal(t, "the time of a large call and a ping", time.Since(began), 0)
+		synctest.Wait()
+		ask(1)
+		testkit.Equal(t, "the time of a call that came during a rest", time.Since(began), time.Hour)
+		socket.rests.Store(false)
+		e.conn.Close()
 	})
 }

@@ -10,10 +10,11 @@ import (
 
 const (
 	// roomBytes is how much of its answers a connection holds for the socket. Handlers wait with the rest.
-	roomBytes = 96 << 10
+	// It takes a whole response of a scan, in a buffer of 128 KiB.
+	roomBytes = 124 << 10
 	// A message of up to tinyBytes does not wait for room. The reader stops at maxUnwrittenBytes, which bounds those too.
 	tinyBytes         = 64
-	maxUnwrittenBytes = 2 * roomBytes
+	maxUnwrittenBytes = 192 << 10
 	// turnBytes is how much one call may send while others wait to.
 	turnBytes = 2 * frameBytes
 )

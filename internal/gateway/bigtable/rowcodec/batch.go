@@ -17,6 +17,7 @@ type Batch struct {
 	cells   block.Block
 	entries []int // The number of cells in each.
 	scratch []cell.Cell
+	puts    putReader // Empty but during a Request's Decode.
 
 	additions []int // The entries that add to an aggregate.
 	stamped   bool  // Some put asks for the server's time.
@@ -75,15 +76,10 @@ func (b *Batch) Add(e translate.Entry) error {
 	if slices.ContainsFunc(cells, func(c cell.Cell) bool { return c.Kind == cell.Add }) {
 		b.additions = append(b.additions, b.Len())
 	}
-	b.addCells(cells)
-	return nil
-}
-
-// addCells appends an entry that has been built in b.scratch.
-func (b *Batch) addCells(cells []cell.Cell) {
-	b.addRow(cells)
+	b.addRow(cells, false)
 	clear(cells) // They point into the request, which the batch outlives.
 	b.scratch = cells
+	return nil
 }
 
 func asksForServerTime(cells []cell.Cell) bool {
@@ -95,21 +91,14 @@ func asksForServerTime(cells []cell.Cell) bool {
 	return false
 }
 
-func (b *Batch) addRow(cells []cell.Cell) {
-	b.stamped = b.stamped || asksForServerTime(cells)
-	b.cells.AddRow(cells)
-	b.entries = append(b.entries, len(cells))
-}
-
-// readEntry returns the cells of an encoded entry, in b.scratch, if all that it does is to set
-// them, they are no more than the limit, and nothing is wrong with it.
-func (b *Batch) readEntry(entry fields, limit int) []cell.Cell {
-	cells := readPuts(b.scratch[:0], entry.bytes(entryKeyTag), &entry, entryMutationTag, limit, cell.MaxRowBytes)
-	if len(entry) > 0 {
-		clear(cells)
-		return nil
+// addRow is told if the cells are known to have the columns of the entry before.
+func (b *Batch) addRow(cells []cell.Cell, alike bool) {
+	if b.stamped = b.stamped || asksForServerTime(cells); alike {
+		b.cells.AddAlike(cells)
+	} else {
+		b.cells.AddRow(cells)
 	}
-	return cells
+	b.entries = append(b.entries, len(cells))
 }
 
 // readPuts takes a row's mutations, which have a tag, from the front of a message. It returns them in the memory of

@@ -17,8 +17,8 @@ import (
 const (
 	// responseBytes is when a response is sent, at the next end of a row: the
 	// client parses one while we fill the next. It is also the most of a value
-	// that one chunk holds.
-	responseBytes = 64 << 10
+	// that one chunk holds. With its framing it just fits one write, and two of the largest segments that TCP hands on.
+	responseBytes = 120 << 10
 	// SplitRowBytes is when a row is cut over several responses. With one more
 	// chunk, a response stays under the 4 MiB that stock clients take.
 	SplitRowBytes = 4<<20 - 2*responseBytes
@@ -43,7 +43,7 @@ type Writer struct {
 	maxRowBytes int
 	charged     charge.Buffer // For unsent.
 
-	// unsent[:whole] has rows that are known to be whole. The rest is of the open row, whose last chunk begins at lastChunk.
+	// unsent[:whole] has rows that are known to be whole. The rest is of the open row, whose last chunk is the one at lastChunk, or a later.
 	unsent           []byte
 	whole, lastChunk int
 	returned         tally // In whole rows.
@@ -52,7 +52,8 @@ type Writer struct {
 	cells                  int64
 	row, family, qualifier []byte
 
-	columns []column // Of the latest plain row of the span that is being added.
+	plain plainWriter // For the span that is being added.
+	grid  gridWriter
 
 	// The field of the latest timestamp, which the cells of a row tend to share.
 	timestamp      int64
@@ -67,7 +68,10 @@ type Writer struct {
 
 // start readies w for a scan. It keeps the memory of the one before.
 func (w *Writer) start(send func(any) error, maxRowBytes int) {
-	*w = Writer{send: send, maxRowBytes: maxRowBytes, unsent: w.unsent[:0], row: w.row, family: w.family, qualifier: w.qualifier, columns: w.columns}
+	*w = Writer{
+		send: send, maxRowBytes: maxRowBytes,
+		unsent: w.unsent[:0], row: w.row, family: w.family, qualifier: w.qualifier, plain: w.plain, grid: w.grid,
+	}
 }
 
 // Charge makes w charge an account, which may be nil, for the large rows that it holds.
@@ -102,40 +106,50 @@ func (w *Writer) Cells(s block.Span) error {
 	} else {
 		w.endRow(w.row)
 	}
-	var c cell.Cell
-	family, qualifier := w.family, w.qualifier
-	w.columns = w.columns[:0]
-	for i := s.From; ; w.endRow(c.Row) {
-		if w.cells == 0 && s.Block.RowEnd(i, s.To) < s.To {
-			i = w.addPlainRows(s.Block, i, s.To)
+	plain := w.plain.begin(s)
+	var c, before cell.Cell
+	before.Family, before.Qualifier = w.family, w.qualifier
+	for i := s.From; i < s.To; i++ {
+		if plain && (w.cells == 0 || i > s.From) {
+			if i = s.From + w.addPlainPuts(i-s.From); i == s.To {
+				break
+			}
 		}
-		for end := s.Block.RowEnd(i, s.To); i < end; i++ {
-			s.Block.Cell(i, &c)
-			var parts chunkParts
-			switch {
-			case w.cells == 0:
-				parts = withKey | withFamily | withQualifier
-			case !same(c.Family, family):
-				parts = withFamily | withQualifier
-			case !same(c.Qualifier, qualifier):
-				parts = withQualifier
-			}
-			if i == end-1 {
-				parts |= withCommit
-			}
-			if c.Kind == cell.Put && len(w.unsent)+len(c.Value) < responseBytes {
-				w.addChunk(&c, parts, nil, 0)
-			} else if err := w.addAnyCell(c, parts); err != nil {
-				return err
-			}
-			family, qualifier = c.Family, c.Qualifier
-			w.cells++
+		if s.Block.Cell(i, &c); i > s.From {
+			s.Block.Cell(i-1, &before)
 		}
-		if i == s.To {
-			w.row, w.family, w.qualifier = append(w.row[:0], c.Row...), append(w.family[:0], family...), append(w.qualifier[:0], qualifier...)
-			return nil
+		ends := i+1 == s.To || !same(s.Block.Row(i+1), c.Row)
+		if err := w.addCell(&c, &before, ends); err != nil {
+			return err
+		}
+		if w.cells++; ends && i+1 < s.To {
+			w.endRow(c.Row)
 		}
 	}
+	s.Block.Cell(s.To-1, &c)
+	w.row, w.family, w.qualifier = append(w.row[:0], c.Row...), append(w.family[:0], c.Family...), append(w.qualifier[:0], c.Qualifier...)
+	return nil
+}
+
+// addCell is told the cell before, which counts only if a row is open, and whether this one may be the last of its row.
+func (w *Writer) addCell(c, before *cell.Cell, ends bool) error {
+	var parts chunkParts
+	switch {
+	case w.cells == 0:
+		parts = withKey | withFamily | withQualifier
+	case !same(c.Family, before.Family):
+		parts = withFamily | withQualifier
+	case !same(c.Qualifier, before.Qualifier):
+		parts = withQualifier
+	}
+	if ends {
+		parts |= withCommit
+	}
+	if c.Kind != cell.Put || len(w.unsent)+len(c.Value) >= responseBytes {
+		return w.addAnyCell(*c, parts)
+	}
+	w.addChunk(c, parts, nil, 0)
+	return nil
 }
 
 // same is bytes.Equal for names, which mostly share their memory or differ at once.
@@ -194,7 +208,11 @@ func (w *Writer) setTimestamp(micros int64) {
 }
 
 func (w *Writer) takeBackMark() {
-	chunk, _ := protowire.ConsumeBytes(w.unsent[w.lastChunk+1:])
+	chunk, n := protowire.ConsumeBytes(w.unsent[w.lastChunk+1:])
+	for w.lastChunk+1+n < len(w.unsent) {
+		w.lastChunk += 1 + n
+		chunk, n = protowire.ConsumeBytes(w.unsent[w.lastChunk+1:])
+	}
 	w.unsent = protowire.AppendBytes(w.unsent[:w.lastChunk+1], chunk[:len(chunk)-markBytes])
 }
 

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -36,6 +38,8 @@ func encodedRequests(t testing.TB) (all [][]byte) {
 		`entries{row_key:"r" mutations{set_cell{timestamp_micros:1500} timestamp_origin:2}} app_profile_id:"p"`,
 		`entries{row_key:"r" mutations{set_cell{}} mutations{delete_from_row{}}} entries{} entries{row_key:"s" mutations{set_cell{}}}`,
 		`entries{row_key:"r" mutations{set_cell{}} idempotency{token:"t"}} entries{mutations{set_cell{}}} entries{row_key:"r"}`,
+		strings.Repeat(`entries{row_key:"r" mutations{set_cell{family_name:"f" column_qualifier:"q" timestamp_micros:1800000000000000 value:"v"}}
+			mutations{set_cell{family_name:"f" timestamp_micros:1800000000000000 value:"w"} timestamp_origin:2}}`, 3),
 	} {
 		req := new(pb.MutateRowsRequest)
 		testkit.Check(t, prototext.Unmarshal([]byte(text), req))
@@ -81,6 +85,30 @@ func compareDecoders(t *testing.T, encoded []byte) {
 	if !slices.Equal(got.Batch.entries, wantBatch.entries) ||
 		!bytes.Equal(got.Batch.cells.Encode(nil, block.Raw), wantBatch.cells.Encode(nil, block.Raw)) {
 		t.Fatalf("%q: the cells differ", encoded)
+	}
+}
+
+func TestEntriesWithMostlyTheSameColumnsMeanWhatTheyDoToGeneratedCode(t *testing.T) {
+	d := testkit.Rand(t)
+	for range 1000 {
+		width, oddOneIn, valueBytes := 1+d.IntN(5), 2<<d.IntN(8), 1<<d.IntN(10)
+		odd := func(most int) int { return (1 - min(d.IntN(oddOneIn), 1)) * d.IntN(most+1) }
+		times := []int64{1.8e15, 1.8e15 + 1, 1.8e15 + 1000, 0, -1, -2, 1000, 1 << 60}
+		usualTime, usualOrigin := d.IntN(2)*d.IntN(len(times)), d.IntN(3)
+		var encoded []byte
+		for row := range 1 + d.IntN(20) {
+			entry := protowire.AppendBytes([]byte{entryKeyTag}, fmt.Appendf(nil, "%*d", odd(cell.MaxRowKeyBytes*2), row-odd(1)))
+			for i := range width + odd(1) {
+				set := marshal(t, &pb.Mutation{Mutation: &pb.Mutation_SetCell_{SetCell: &pb.Mutation_SetCell{
+					FamilyName: "fg"[odd(2):], ColumnQualifier: []byte("abcde"[min(i+odd(2), 5):]), TimestampMicros: times[(usualTime+odd(7))%len(times)],
+					Value: bytes.Repeat([]byte{byte(row)}, d.IntN(valueBytes)+odd(1)*16300),
+				}}})
+				origin := marshal(t, &pb.Mutation{TimestampOrigin: pb.Mutation_TimestampOrigin(usualOrigin + odd(2))})
+				entry = protowire.AppendBytes(append(entry, entryMutationTag), [][]byte{slices.Concat(origin, set), slices.Concat(set, origin)}[d.IntN(2)])
+			}
+			encoded = protowire.AppendBytes(append(encoded, requestEntryTag), entry)
+		}
+		compareDecoders(t, encoded)
 	}
 }
 
@@ -204,10 +232,16 @@ func playScan(t *testing.T, seed uint64, to sink) {
 	row := 0
 	for range 12 {
 		var b block.Block
-		for range 1 + d.IntN(40) {
+		if seed%2 == 1 && d.IntN(2) == 0 {
+			row = playGrid(t, d, to, row)
+		}
+		if d.IntN(3) == 0 {
+			row = addSmallPuts(t, d, &b, row)
+		}
+		for range (1 + d.IntN(40)) * max(1-b.Len(), 0) {
 			row += d.IntN(2)
 			c := cell.Cell{
-				Kind: cell.Put, Row: fmt.Appendf(nil, "%04d", row), Family: some(1, 1, 1, 64), Qualifier: some(0, 1, 1, 36+d.IntN(6), 124+d.IntN(6)),
+				Kind: cell.Put, Row: fmt.Appendf(nil, "%05d", row), Family: some(1, 1, 1, 64), Qualifier: some(0, 1, 1, 36+d.IntN(6), 124+d.IntN(6)),
 				Value: some(0, 1, 90+d.IntN(50), 16200+d.IntN(200)), Timestamp: int64(d.Uint64() >> d.IntN(65)),
 			}
 			switch d.IntN(60) {
@@ -222,16 +256,77 @@ func playScan(t *testing.T, seed uint64, to sink) {
 		switch d.IntN(4) {
 		case 0:
 			testkit.Check(t, to.Restart())
-			testkit.Check(t, to.Whole(&keys.Range{Start: fmt.Appendf(nil, "%04d", row)}))
+			testkit.Check(t, to.Whole(&keys.Range{Start: fmt.Appendf(nil, "%05d", row)}))
 		case 1:
 			row += 1 + d.IntN(2)
-			testkit.Check(t, to.Whole(&keys.Range{Start: fmt.Appendf(nil, "%04d", row)}))
+			testkit.Check(t, to.Whole(&keys.Range{Start: fmt.Appendf(nil, "%05d", row)}))
 		}
 	}
 	testkit.Check(t, to.Whole(nil))
 }
 
+// playGrid gives a sink some stretches of rows that have the same columns, as a grid if it can take one. It returns the last row.
+func playGrid(t *testing.T, d *rand.Rand, to sink, row int) int {
+	var b block.Block
+	width, rows, padding, shift := 1+d.IntN(4), 64+d.IntN(300), []int{0, 9, 130}[d.IntN(3)], []int{0, 13, 40, 56, 64}[d.IntN(5)]
+	for n := range rows {
+		micros := int64(uint64(n) << shift)
+		for i := range width {
+			values := []string{fmt.Sprintf(`{"n":%d,"at":%d.5}%*s`, n*n, -n, padding*3/4, ""), "", []string{"", "on", "off"}[d.IntN(3)], string(rune(d.IntN(500)))}
+			b.Add(&cell.Cell{
+				Kind: cell.Put, Row: fmt.Appendf(nil, "%05d%*s", row+1+n, padding*(rows%2), ""), Family: fmt.Append(nil, i/2),
+				Qualifier: bytes.Repeat([]byte("q"), i%2*(1+padding)), Timestamp: micros, Value: []byte(values[(i+rows)%4]),
+			})
+		}
+	}
+	var stored block.Block
+	var g block.Grid
+	if testkit.Check(t, stored.Open(b.EncodeUpTo(nil, block.Small, block.Newest))); !g.Set(&stored) && b.Size() < 256<<10 {
+		t.Fatal("the rows make no grid")
+	}
+	for from := d.IntN(3); from < rows; {
+		end := min(from+1+d.IntN(1<<d.IntN(9)), rows)
+		if w, ok := to.(*Writer); ok && g.Rows() > 0 {
+			testkit.Check(t, w.Rows(&g, from, end, g.AppendKey(nil, end-1)))
+		} else {
+			testkit.Check(t, to.Cells(block.Span{Block: &b, From: from * width, To: end * width}))
+		}
+		if from = end + d.IntN(2); end == rows {
+			return row + rows
+		} else if d.IntN(4) == 0 { // The row goes on.
+			testkit.Check(t, to.Cells(block.Span{Block: &b, From: end*width - 1, To: end * width}))
+		} else if d.IntN(8) == 0 {
+			testkit.Check(t, to.Restart())
+		}
+	}
+	return row + rows
+}
+
+// addSmallPuts fills a block with narrow or wide rows, in any of the shapes that its columns can have in memory. It returns the last row.
+func addSmallPuts(t *testing.T, d *rand.Rand, b *block.Block, row int) int {
+	width, names, families, keyPadding := 1+d.IntN(1<<d.IntN(13)), 1+d.IntN(6), 1+d.IntN(3), []int{0, 9, 130}[d.IntN(3)]
+	least, extent, times := d.IntN(40), 1<<d.IntN(9), d.Int64N(3)
+	for i := range 1 + d.IntN(4000) {
+		if d.IntN(width) == 0 {
+			row++
+		}
+		value := make([]byte, least+d.IntN(extent))
+		for j := range value {
+			value[j] = byte(i + j)
+		}
+		b.Add(&cell.Cell{
+			Kind: cell.Put, Row: fmt.Appendf(nil, "%05d%*s", row, keyPadding, ""), Family: fmt.Append(nil, i/3%families),
+			Qualifier: []byte([]string{"a-long-name", "b-long-name", "b-long-name", "", "c", "d"}[i%names]), Timestamp: int64(i/4) * times * 1e12, Value: value,
+		})
+	}
+	if d.IntN(2) == 0 {
+		testkit.Check(t, b.Decode(b.EncodeUpTo(nil, block.Fast, block.Newest)))
+	}
+	return row + d.IntN(2)
+}
+
 // compareEncoders checks that chunks made by hand are, byte for byte, those of generated code.
+// With an odd seed there are grids, whose chunks need only mean the same.
 func compareEncoders(t *testing.T, seed uint64) {
 	var got []byte
 	plain := new(generatedWriter)
@@ -248,6 +343,9 @@ func compareEncoders(t *testing.T, seed uint64) {
 			t.Errorf("seed %d: a response of %d bytes is too long, or ends badly", seed, len(encoded))
 		}
 		if len(r.Chunks) > 0 {
+			if seed%2 == 1 {
+				encoded = marshal(t, &r)
+			}
 			got = append(got, encoded...)
 		}
 		return nil

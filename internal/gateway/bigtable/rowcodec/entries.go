@@ -17,7 +17,8 @@ import (
 type Request struct {
 	bigtablepb.MutateRowsRequest // All but the entries.
 
-	Batch *Batch // Empty before Decode.
+	Batch     *Batch                    // Empty before Decode.
+	RateLimit *bigtablepb.RateLimitInfo // For its answer. May be nil.
 
 	entries, mutations int
 	refusals           []error // By index, up to the last entry that is not in the batch.
@@ -36,6 +37,7 @@ var errNoRoom = errors.New("there is no room to decode the request")
 // Decode keeps nothing that points into encoded. Before it decodes anything that may swell, it calls admit, once, and stops unless that agrees.
 func (r *Request) Decode(encoded []byte, admit func() bool) error {
 	r.admit, r.allowance = admit, len(encoded)
+	defer r.Batch.puts.forget()
 	var others []byte
 	for f := fields(encoded); len(f) > 0; {
 		entry := f.bytes(requestEntryTag)
@@ -65,9 +67,9 @@ func (r *Request) decodeEntry(encoded []byte) error {
 	if r.admit != nil {
 		limit = min(limit, freeCells)
 	}
-	cells := r.Batch.readEntry(encoded, limit)
+	cells := r.Batch.puts.read(encoded, limit)
 	if admit := r.admit; admit != nil && !r.charge(cells) {
-		clear(cells)
+		r.Batch.puts.forget()
 		if r.admit = nil; !admit() {
 			return errNoRoom
 		}
@@ -75,7 +77,7 @@ func (r *Request) decodeEntry(encoded []byte) error {
 	}
 	if len(cells) > 0 {
 		r.mutations += len(cells)
-		r.Batch.addCells(cells)
+		r.Batch.addRow(cells, r.Batch.puts.alike)
 		return nil
 	}
 	var entry bigtablepb.MutateRowsRequest_Entry
@@ -112,6 +114,12 @@ func (r *Request) Table() (translate.TablePath, error) {
 func (r *Request) SendResults(written []error, send func(any) error) error {
 	const usualResultBytes = 8
 	response := make([]byte, 0, min(r.entries*usualResultBytes, responseBytes))
+	if r.RateLimit != nil {
+		var err error
+		if response, err = (proto.MarshalOptions{}).MarshalAppend(response, &bigtablepb.MutateRowsResponse{RateLimitInfo: r.RateLimit}); err != nil {
+			return err
+		}
+	}
 	var encoded error
 	var status []byte
 	for i := range r.entries {

@@ -3,99 +3,168 @@ package rowcodec
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
+	"github.com/terntables/tern/internal/base/unchecked"
 	"github.com/terntables/tern/internal/model/block"
-	"github.com/terntables/tern/internal/model/cell"
 )
 
-// Most chunks are of small puts, in rows that have the columns of the row before. Their names are encoded once, and then copied.
+// Nearly all chunks are of small puts, and a day of one device has tens of thousands. The loops that write them check
+// no bounds, and copy in whole words. So they read past their items, and write past their chunks.
 const (
-	namesRoom = 48
-	// A plain chunk's length takes at most two bytes.
-	maxPlainBytes = 1<<14 - chunkRoom - namesRoom
-	// maxPlainCells bounds the columns of a row that are remembered.
-	maxPlainCells = 64
+	// A plain chunk's length takes at most two bytes, and those of its names one.
+	maxPlainNameBytes  = 0x80 - 3
+	maxPlainKeyBytes   = 4 << 10
+	maxPlainValueBytes = 8 << 10
+	// plainRoom is how far past its limit a plain chunk may be written.
+	plainRoom = maxPlainKeyBytes + 2*maxPlainNameBytes + chunkRoom + unchecked.SpillBytes
 )
 
-// column is the family and qualifier of the cell at some place in a row, with their fields as they are sent after those of the cell before.
-type column struct {
-	family, qualifier []byte // They point into a block.
-	fields            [namesRoom]byte
-	size              int
+// plainWriter writes the chunks of the small puts of a span.
+type plainWriter struct {
+	block.Layout
+	rowEnd, familyEnd int // Of the latest put.
+
+	out       unsafe.Pointer
+	limit     int // No value may reach so far into out.
+	lastChunk int
+
+	micros         uint64
+	timestamp      uint64 // As a varint.
+	timestampBytes int    // With its tag. Zero is left out.
 }
 
-// addPlainRows takes rows from the front of a span, while no row is open, and returns where it has stopped.
-// That is at a row which is not plain, does not fit in the response, or is the last.
-func (w *Writer) addPlainRows(b *block.Block, from, to int) int {
-	out := slices.Grow(w.unsent, max(responseBytes+chunkRoom+namesRoom-len(w.unsent), 0))
-	out = out[:cap(out)]
-	first, whole, rows, width := from, len(w.unsent), 0, 0
-	for {
-		end := b.RowEnd(from, to)
-		if end == to || (end-from != width || !b.RepeatsColumns(from, end)) && !w.rememberRow(b, from, end) {
-			break
-		}
-		at := putPlainRow(out, whole, b, from, w.columns[:end-from])
-		if at == 0 {
-			break
-		}
-		whole, from, rows, width = at, end, rows+1, end-from
-	}
-	if w.unsent, w.whole = out[:whole], whole; rows > 0 {
-		w.count(tally{int64(rows), int64(from - first)}, b.Row(from-1))
-	}
-	return from
+// begin reports whether the span may have plain puts.
+func (p *plainWriter) begin(s block.Span) bool {
+	p.rowEnd, p.familyEnd = 0, 0
+	return p.Set(s)
 }
 
-// putPlainRow returns where the row's chunks end, or 0 if it is not plain after all, or does not fit.
-func putPlainRow(out []byte, at int, b *block.Block, from int, columns []column) int {
-	key := b.Row(from)
-	var micros, varint uint64
-	timestampBytes := 0 // With the tag.
-	for i := range columns {
-		if next := uint64(b.Timestamp(from + i)); next != micros {
-			if next == 0 || next >= 1<<56 {
-				return 0
+// addPlainPuts takes the puts of the span from one on, and returns where it has stopped: at one that is not plain, or for which
+// makeRoom may have work. If a row is open, the put before must be its last so far.
+func (w *Writer) addPlainPuts(from int) int {
+	p, at := &w.plain, len(w.unsent)
+	if p.limit = responseBytes; at >= responseBytes && w.cells > 0 { // A wide row.
+		if p.limit = w.whole + responseBytes; w.whole == 0 {
+			p.limit = min(at+responseBytes, w.maxRowBytes)
+		}
+	}
+	w.unsent = slices.Grow(w.unsent, max(p.limit+plainRoom-at, 0))
+	p.out, p.lastChunk = unchecked.First(w.unsent), w.lastChunk
+	i, rows := from, p.Rows.Places
+	row, ended := from-int(w.cells), int64(0) // Where the open row begins, and how many have ended.
+	for ; i < len(rows); p.limit = responseBytes {
+		if i >= p.rowEnd {
+			p.rowEnd = runEnd(&p.Rows, i, len(rows))
+		}
+		if at, i = p.putRow(at, i, i == row); i < p.rowEnd || i == len(rows) {
+			break
+		}
+		w.whole, row, ended = at, i, ended+1
+	}
+	if ended > 0 {
+		w.count(tally{ended, w.cells + int64(row-from)}, p.Rows.Data[rows[row-1].Offset():][:rows[row-1].Len()])
+	}
+	w.unsent, w.cells, w.lastChunk, p.out = w.unsent[:at], int64(i-row), p.lastChunk, nil
+	return i
+}
+
+// runEnd returns the first item after i that differs from it, or else limit.
+func runEnd(items *block.Items, i, limit int) int {
+	places := items.Places[:limit]
+	p := places[i]
+	for i++; i < len(places); i++ {
+		if next := places[i]; next != p && (next.Len() != p.Len() || unchecked.Differ(item(items, p), item(items, next), p.Len())) {
+			break
+		}
+	}
+	return i
+}
+
+// putRow writes the puts of a row from one on. It returns where their chunks end, and the first put that it has not taken.
+func (p *plainWriter) putRow(at, i int, opens bool) (_, _ int) {
+	for ; i < p.rowEnd; opens = false {
+		var key block.Place
+		lead, family := 0, p.Families.Places[i]
+		if opens {
+			key = p.Rows.Places[i]
+			lead = headerSize(key.Len()) + key.Len()
+		}
+		if opens || runEnd(&p.Families, i-1, i+1) == i {
+			lead += wrapperSize + family.Len()
+		}
+		if key.Len() > maxPlainKeyBytes || family.Len() > maxPlainNameBytes || family.Len() == 0 {
+			break
+		}
+		if p.OneFamily {
+			p.familyEnd = p.rowEnd
+		} else if i >= p.familyEnd {
+			p.familyEnd = runEnd(&p.Families, i, p.rowEnd)
+		}
+		if at, i = p.putFamily(at, i, lead, key, family); i < p.familyEnd {
+			break
+		}
+	}
+	return at, i
+}
+
+// putFamily is putRow as far as the end of a family. Its first chunk begins with lead bytes, for the key and the family.
+func (p *plainWriter) putFamily(at, from, lead int, key, family block.Place) (_, _ int) {
+	var before block.Place
+	if lead == 0 {
+		before = p.Qualifiers.Places[from-1]
+	}
+	for i := from; i < p.familyEnd; i++ {
+		qualifier, value := placeAt(&p.Qualifiers, i), placeAt(&p.Values, i)
+		if micros := unchecked.Word(unchecked.First(p.Times), i*p.TimeStride); micros != p.micros {
+			if micros >= 1<<56 {
+				return at, i
 			}
-			micros = next
-			varint, timestampBytes = shortVarint(next)
-			timestampBytes++
+			p.timestamp, p.timestampBytes = shortVarint(micros)
+			if p.micros, p.timestampBytes = micros, p.timestampBytes+1; micros == 0 {
+				p.timestampBytes = 0
+			}
 		}
-		names, value := &columns[i], b.Value(from+i)
-		size := len(key) + len(value)
-		if size > maxPlainBytes || at+size >= responseBytes {
-			return 0
+		n, q := value.Len(), qualifier.Len()
+		if n > maxPlainValueBytes || q > maxPlainNameBytes || at+n >= p.limit {
+			return at, i
 		}
-		if size += headerSize(len(key)) + names.size + timestampBytes + headerSize(len(value)); i == len(columns)-1 {
+		size := lead + p.timestampBytes + headerSize(n) + n
+		if i+1 == p.rowEnd {
 			size += markBytes
 		}
-		if at = putHeader(out, at, responseChunkTag, size); len(key) > 0 {
-			at, key = putBytes(out, at, chunkKeyTag, key), nil
+		named := lead > 0 || q != before.Len() ||
+			qualifier != before && unchecked.Differ(item(&p.Qualifiers, qualifier), item(&p.Qualifiers, before), q)
+		if named {
+			if size += wrapperSize + q; q == 0 {
+				size -= 2
+			}
 		}
-		fields := names.fields // A copy cannot overlap out, and so needs no call.
-		*(*[namesRoom]byte)(out[at:]) = fields
-		timestamp := (*[9]byte)(out[at+names.size:])
-		timestamp[0] = chunkTimestampTag
-		binary.LittleEndian.PutUint64(timestamp[1:], varint)
-		if at += names.size + timestampBytes; len(value) > 0 {
-			at = putBytes(out, at, chunkValueTag, value)
+		p.lastChunk, before = at, qualifier
+		out := putLength(unsafe.Add(p.out, at), responseChunkTag, size)
+		if lead > 0 {
+			if lead = 0; key.Len() > 0 {
+				out = unchecked.Copy(putLength(out, chunkKeyTag, key.Len()), item(&p.Rows, key), key.Len())
+			}
+			out = unchecked.Copy(putWrapper(out, chunkFamilyTag, family.Len()), item(&p.Families, family), family.Len())
 		}
+		if named && q == 0 {
+			out = putLength(out, chunkQualifierTag, 0)
+		} else if named {
+			out = unchecked.Copy(putWrapper(out, chunkQualifierTag, q), item(&p.Qualifiers, qualifier), q)
+		}
+		*(*byte)(out) = chunkTimestampTag
+		unchecked.PutWord(out, 1, p.timestamp)
+		if out = unsafe.Add(out, p.timestampBytes); n > 0 {
+			out = unchecked.Copy(putLength(out, chunkValueTag, n), item(&p.Values, value), n)
+		}
+		at = unchecked.Distance(p.out, out)
 	}
-	out[at], out[at+1] = chunkCommitTag, 1
-	return at + markBytes
-}
-
-// rememberRow makes w.columns begin with those of a row. It reports false if that is not plain.
-func (w *Writer) rememberRow(b *block.Block, from, to int) bool {
-	var c cell.Cell
-	for i := range to - from {
-		b.Cell(from+i, &c)
-		known := i < len(w.columns) && same(c.Qualifier, w.columns[i].qualifier) && same(c.Family, w.columns[i].family)
-		if c.Kind != cell.Put || !known && !w.remember(i, &c) {
-			return false
-		}
+	if p.familyEnd == p.rowEnd {
+		*(*[markBytes]byte)(unsafe.Add(p.out, at)) = [...]byte{chunkCommitTag, 1}
+		at += markBytes
 	}
-	return true
+	return at, p.familyEnd
 }
 
 // headerSize is that of a field of under 16 KiB, which is left out if it is empty.
@@ -109,19 +178,27 @@ func headerSize(bytes int) int {
 	return 3
 }
 
-// remember makes a cell's column the one at a place, and forgets the later ones. It reports false if there is no room for it.
-func (w *Writer) remember(place int, c *cell.Cell) bool {
-	const framingBytes = 8
-	if place >= maxPlainCells || len(c.Family)+len(c.Qualifier)+framingBytes > namesRoom {
-		return false
+// wrapperSize is what putWrapper writes before a plain name that is not empty.
+const wrapperSize = 4
+
+func placeAt(items *block.Items, i int) block.Place {
+	return *(*block.Place)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(items.Places)), uintptr(i)*unsafe.Sizeof(block.Place{})))
+}
+
+func item(items *block.Items, p block.Place) unsafe.Pointer {
+	return unsafe.Add(unchecked.First(items.Data), p.Offset())
+}
+
+func putLength(out unsafe.Pointer, tag byte, size int) unsafe.Pointer {
+	if size < 0x80 {
+		binary.LittleEndian.PutUint16((*[2]byte)(out)[:], uint16(tag)|uint16(size)<<8)
+		return unsafe.Add(out, 2)
 	}
-	w.columns = append(w.columns[:place], column{family: c.Family, qualifier: c.Qualifier})
-	n := &w.columns[place]
-	if place == 0 || !same(c.Family, w.columns[place-1].family) {
-		n.size = putWrapped(n.fields[:], 0, chunkFamilyTag, c.Family)
-	}
-	if n.size > 0 || !same(c.Qualifier, w.columns[place-1].qualifier) {
-		n.size = putWrapped(n.fields[:], n.size, chunkQualifierTag, c.Qualifier)
-	}
-	return true
+	binary.LittleEndian.PutUint32((*[4]byte)(out)[:], uint32(tag)|uint32(size&0x7f|0x80)<<8|uint32(size>>7)<<16)
+	return unsafe.Add(out, 3)
+}
+
+func putWrapper(out unsafe.Pointer, tag byte, size int) unsafe.Pointer {
+	binary.LittleEndian.PutUint32((*[4]byte)(out)[:], (uint32(tag)|2<<8|uint32(wrapperContentsTag)<<16)+uint32(size)*(1<<8|1<<24))
+	return unsafe.Add(out, 4)
 }

@@ -43,7 +43,7 @@ func (p *Pool) Writer(send func(any) error, maxRowBytes int) *Writer {
 func (p *Pool) PutWriter(w *Writer) {
 	if cap(w.unsent) <= maxPooledBytes {
 		w.send, w.charged = nil, charge.Buffer{}
-		clear(w.columns[:cap(w.columns)])
+		w.plain.Forget()
 		p.writers.Put(w)
 	}
 }

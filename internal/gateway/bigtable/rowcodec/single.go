@@ -44,7 +44,7 @@ func (s *Single) Row() []byte { return s.cells[0].Row }
 func (s *Single) Idempotent() bool { return !asksForServerTime(s.cells) }
 
 // AddSingle appends it as an entry.
-func (b *Batch) AddSingle(s *Single) { b.addRow(s.cells) }
+func (b *Batch) AddSingle(s *Single) { b.addRow(s.cells, false) }
 
 var acknowledged = appendResult(nil, 0, nil)
 

@@ -95,7 +95,7 @@ func TestBugALeaseHasNoChecksum(t *testing.T) {
 	m.Close()
 	must(t, err)
 	record := func(ttl int64) []byte {
-		encoded, err := proto.Marshal(&leasepb.Lease{ID: int64(lease), TTL: ttl})
+		encoded, err := proto.Marshal(&leasepb.Lease{ID: int64(lease), TTL: ttl + graceSeconds})
 		must(t, err)
 		return encoded
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -28,7 +27,7 @@ import (
 	"github.com/terntables/tern/internal/meta/etcd/offline"
 )
 
-// This file has all that rests on the insides of etcd and not on its API: lines of its log, words of its panics, its goroutines,
+// This file has all that rests on the insides of etcd and not on its API: the words of its panics
 // and what it passes on unread. Each cures a real failure, and any new version of etcd may undo it without a sign. So
 // TestEtcdIsTheVersionThatTheTricksWereCheckedWith fails when that changes. Add no more.
 
@@ -36,49 +35,6 @@ import (
 func init() {
 	for _, prefix := range []*string{&rafthttp.RaftPrefix, &rafthttp.ProbingPrefix, &rafthttp.RaftStreamPrefix, &rafthttp.RaftSnapshotPrefix} {
 		*prefix = peerPrefix + *prefix
-	}
-}
-
-// A leader that wakes from a freeze finds that every lease has run out, since they were
-// renewed with its successor. Before it revokes them, etcd makes sure that it still leads,
-// but not if its clock has ticked lately, as it does on waking. The revocations then reach
-// the new leader, and every server is fenced: see journal/242.
-//
-// etcd has no setting for that check. All that it lets us see of the moment is a line in
-// its log, and so that is where we make the check ourselves.
-const (
-	uncheckedLine = "The member is active, skip checking leadership"
-	revoker       = ".revokeExpiredLeases"
-)
-
-// leaseGuard is a log that ends the goroutine which is about to revoke leases, unless it may.
-// Leases that have indeed run out are found again, by whoever leads.
-type leaseGuard struct {
-	zapcore.Core
-	mayRevoke func() bool
-}
-
-func (leaseGuard) Enabled(zapcore.Level) bool { return true }
-
-func (r leaseGuard) With(fields []zapcore.Field) zapcore.Core {
-	return leaseGuard{r.Core.With(fields), r.mayRevoke}
-}
-
-func (r leaseGuard) Check(line zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if line.Message == uncheckedLine && revoking() && !r.mayRevoke() {
-		return checked.AddCore(line, zapcore.NewNopCore()).After(line, zapcore.WriteThenGoexit)
-	}
-	return r.Core.Check(line, checked)
-}
-
-// revoking tells that goroutine from those that renew leases, which log the same line.
-func revoking() bool {
-	var callers [8]uintptr
-	for frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])]); ; {
-		frame, more := frames.Next()
-		if found := strings.Contains(frame.Function, revoker); found || !more {
-			return found
-		}
 	}
 }
 
@@ -142,13 +98,13 @@ func DiskIsFull(message string) bool {
 	return strings.Contains(message, syscall.ENOSPC.Error()) || strings.Contains(message, syscall.EDQUOT.Error())
 }
 
-// choosingLeaseIDs gives each lease an ID with a checksum: see offline.NewLeaseID.
+// choosingLeaseIDs adds graceSeconds to each lease, and gives it an ID with a checksum: see offline.NewLeaseID.
 // It is in the member, and not in the client, because an outside etcd may be too old for negative IDs.
 func choosingLeaseIDs() grpc.ServerOption {
-	const shortestLease = 1 // In seconds. etcd would lengthen a shorter one, to one and a half of its election timeouts.
+	const shortestLease = 1 // In seconds.
 	return grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		if grant, ok := request.(*etcdserverpb.LeaseGrantRequest); ok {
-			grant.TTL = max(grant.TTL, shortestLease)
+			grant.TTL = max(grant.TTL, shortestLease) + graceSeconds
 			if grant.ID <= 0 {
 				grant.ID = offline.NewLeaseID(grant.TTL)
 			}

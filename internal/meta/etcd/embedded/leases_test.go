@@ -47,7 +47,7 @@ func TestSoundLeasesAreAcceptedAndDamagedOnesFound(t *testing.T) {
 	db := filepath.Join(config.dataDir(), "snap", "db")
 	sound, err := os.ReadFile(db)
 	must(t, err)
-	for _, part := range []proto.Message{&leasepb.Lease{ID: int64(kept), TTL: 60}, &leasepb.Lease{ID: int64(earlier)}, &mvccpb.KeyValue{Lease: int64(kept)}} {
+	for _, part := range []proto.Message{&leasepb.Lease{ID: int64(kept), TTL: 60 + graceSeconds}, &leasepb.Lease{ID: int64(earlier)}, &mvccpb.KeyValue{Lease: int64(kept)}} {
 		encoded, err := proto.Marshal(part)
 		must(t, err)
 		for i := range encoded {

@@ -20,7 +20,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -95,7 +94,6 @@ type Member struct {
 	config    MemberConfig
 	etcd      *embed.Etcd
 	ports     *ports
-	server    atomic.Pointer[etcdserver.EtcdServer] // That of etcd, for its own goroutines. Nil until it has started.
 	admitted  atomic.Bool
 	unapplied atomic.Int64 // Bytes of failed transactions that boundLog has yet to count.
 	logLevel  zap.AtomicLevel
@@ -135,7 +133,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	m, cfg := &Member{config: c, stuck: make(chan struct{}), logLevel: zap.NewAtomicLevelAt(zap.ErrorLevel)}, c.embedded()
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{NameKey: "name", MessageKey: "message"})
 	lines := slog.NewLogLogger(cmp.Or(c.Log, slog.Default()).Handler(), slog.LevelError).Writer()
-	core := leaseGuard{zapcore.NewCore(encoder, zapcore.AddSync(lines), m.logLevel), m.leads}
+	core := zapcore.NewCore(encoder, zapcore.AddSync(lines), m.logLevel)
 	logger := zap.New(core, zap.WithPanicHook(fatalHook{c, zapcore.WriteThenPanic}), zap.WithFatalHook(fatalHook{c, zapcore.WriteThenFatal}))
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger.Named("etcd"))
 	options := append(append(survivingRemoval(), m.countingFailedTransactions()), m.checkingRequirements()...)
@@ -160,8 +158,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	m.server.Store(m.etcd.Server)
-	go m.handOverAfterFreezes(pulseEvery)
+	go m.endLeases()
 	go m.handOverIfSlow()
 	if err = c.syncNames(); err == nil {
 		err = m.awaitReady(ctx, fromOwnData)

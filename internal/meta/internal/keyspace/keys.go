@@ -36,6 +36,9 @@ const (
 	// A key here holds the wire.LogMark at which a data log was sealed. It outlasts the log's other records.
 	EndsPrefix = Root + "ends/"
 
+	// Followed by a table's ID and a drop's. The value is a registry.Drop.
+	DropsPrefix = Root + "drops/"
+
 	// A key here, followed by a table's ID, is a registry.Erasure.
 	ErasuresPrefix = Root + "erasures/"
 
@@ -96,7 +99,7 @@ const (
 
 	// A key here, held by the server's lease, says that it is running.
 	ServersPrefix = Root + "servers/"
-	// A key here, held by the same lease, says that its process has lately stood still for long. It is from version 4 on.
+	// Versions 4 to 6 kept keys here, under the same lease.
 	UnsteadyPrefix = Root + "unsteady/"
 	// A key here says what has become of an incarnation.
 	IncarnationsPrefix = Root + "incarnations/"
@@ -118,6 +121,14 @@ const (
 	VolumesPrefix = Root + "volumes/"
 	// A key here holds a number that a storage node's disk has reached.
 	CountsPrefix = Root + "counts/"
+
+	// Followed by a table's name. RoundKey is written once a second while there is any.
+	StreamsPrefix = Root + "streams/"
+	RoundKey      = Root + "round"
+
+	// Followed by the name of a table that follows another, or has. The first is written twice a second while it does.
+	ReplicasPrefix       = Root + "replicas/"
+	ReplicaOffsetsPrefix = Root + "replica-offsets/"
 
 	TablesPrefix = Root + "tables/"
 
@@ -161,8 +172,8 @@ var (
 		EarlierLeaderKey, LeaderKey, TurnKey, MastersPrefix, ServersPrefix, UnsteadyPrefix,
 		RunningPrefix, HeldPrefix, HeldRowsPrefix, ClosingPrefix, ReceiptsPrefix, StoppedPrefix, SwapKey, ReservedKey, BallotKey, ErasuresPrefix,
 	}
-	// routineKeys are prefixes of keys that change every second. An older value of one is still true.
-	routineKeys = []string{HorizonKey, TimeKey, CountsPrefix}
+	// routineKeys are prefixes of keys that may change every second. An older value of one is still true.
+	routineKeys = []string{HorizonKey, TimeKey, CountsPrefix, RoundKey, DropsPrefix}
 )
 
 func hasAnyPrefix(key string, prefixes []string) bool {

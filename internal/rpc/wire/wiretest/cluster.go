@@ -210,6 +210,14 @@ func (c *Cluster) AddServer(addr string) {
 	c.running.Go(func() { server.Serve(c.ctx, n) })
 }
 
+// Replace gives a server's address to a node of another kind, which has none of its methods. No call may be in progress.
+func (c *Cluster) Replace(addr string) {
+	c.Kill(addr)
+	n := newNode()
+	c.nodes[addr] = n
+	c.running.Go(func() { new(rpc.Server).Serve(c.ctx, n) })
+}
+
 // Kill makes a node refuse connections, and breaks those it has.
 func (c *Cluster) Kill(addr string) {
 	_ = c.nodes[addr].Close()
@@ -250,6 +258,12 @@ func handle[Request, Reply any](c *Cluster, s *rpc.Server, addr string, m rpc.Me
 
 func (c *Cluster) server(addr string) *rpc.Server {
 	s := new(rpc.Server)
+	s.Next = func() (*rpc.Server, error) { // A frozen node does not even say that it lacks a method.
+		if c.nodes[addr].frozen.Load() {
+			<-c.ctx.Done()
+		}
+		return new(rpc.Server), nil
+	}
 	handle(c, s, addr, wire.GetDirectory, c.directory)
 	handle(c, s, addr, wire.Describe, func(r *wire.TableName) (*schema.Table, error) {
 		if r.Name != Table {

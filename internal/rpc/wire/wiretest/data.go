@@ -73,7 +73,11 @@ func (c *Cluster) read(addr string, r *wire.ReadRequest, peer *rpc.Peer) error {
 	if err := c.enter(addr, string(wire.Read)); err != nil {
 		return err
 	}
-	cells, last, err := c.snapshot(addr, r)
+	snapshot := c.snapshot
+	if r.ByKey {
+		snapshot = c.snapshotByKey
+	}
+	cells, last, err := snapshot(addr, r)
 	if err != nil {
 		return err
 	}
@@ -99,6 +103,26 @@ func (c *Cluster) read(addr string, r *wire.ReadRequest, peer *rpc.Peer) error {
 		}
 	}
 	return nil
+}
+
+// snapshotByKey leaves out the rows of other servers, and those of over ChunkCells.
+func (c *Cluster) snapshotByKey(addr string, r *wire.ReadRequest) ([]cell.Cell, *wire.Chunk, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var b block.Block
+	last := &wire.Chunk{Last: true, Rows: make([]wire.KeyedRow, len(r.Ranges))}
+	for i, row := range r.Ranges {
+		if cells := c.rows[string(row.Start)]; r.Table == c.id && c.tablets[c.index(row.Start, false)].Owner.Addr == addr && len(cells) <= c.ChunkCells {
+			last.Rows[i] = wire.KeyedRow{Answered: true, From: b.Len(), To: b.Len() + len(cells), Seen: len(cells), Files: min(len(cells), 1)}
+			for _, one := range cells {
+				b.Add(&one)
+			}
+		}
+	}
+	if b.Len() > 0 {
+		last.Parts = []wire.Part{{Block: b.Encode(nil, block.Fast), To: b.Len()}}
+	}
+	return nil, last, nil
 }
 
 // snapshot returns the cells of an answer, and its last chunk.

@@ -15,12 +15,12 @@ func (c *Cluster) handleRelaying(s *rpc.Server, addr string) {
 		}
 		return &[][]string{Servers[:]}, nil
 	})
-	handle(c, s, addr, wire.RelayReadings, func(*rpc.None) (*[]wire.Member, error) {
+	handle(c, s, addr, wire.RelayReadings, func(*wire.ReadingsRequest) (*wire.Readings, error) {
 		var members []wire.Member
 		for _, server := range Servers {
 			members = append(members, wire.Member{Addr: server, Reading: late.ClockSample{BootID: 1}})
 		}
-		return &members, nil
+		return &wire.Readings{Members: members}, nil
 	})
 	handle(c, s, addr, wire.RelayWrite, func(*wire.SharedWrite) (*wire.ShareOutcomes, error) { return nil, c.RelayRefusal })
 }

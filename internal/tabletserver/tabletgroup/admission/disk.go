@@ -4,17 +4,23 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/lsm/memtable"
 )
 
 // claimDisk refuses a write that the storage nodes have no room for, since the log cannot
 // take it back. While room is ample it claims no bytes, and touches no shared counter.
-func (c *Controller) claimDisk(size int64) (claimed int64, _ error) {
+func (c *Controller) claimDisk(table ids.Table, size int64) (claimed int64, _ error) {
+	room, outOfRoom := c.cfg.Log.MaxWrite(), c.cfg.Log.OutOfRoom()
+	if outOfRoom && c.cfg.Hidden != nil && c.cfg.Hidden(table) { // Logs are held until a stream has their changes, so to refuse those could keep the disks full.
+		room = c.cfg.Log.Spare()
+		outOfRoom = room == 0
+	}
 	var full *errs.Error
-	switch room := c.cfg.Log.MaxWrite(); {
+	switch {
 	case c.cfg.System:
 		return 0, nil
-	case c.cfg.Log.OutOfRoom():
+	case outOfRoom:
 		full = errs.New(errs.Busy, "the cluster's storage nodes are full: drop tables or rows, or add storage nodes")
 	case room == 0:
 		return 0, nil
@@ -29,7 +35,7 @@ func (c *Controller) claimDisk(size int64) (claimed int64, _ error) {
 	default:
 		return size, nil
 	}
-	full.RetryAfter = time.Second
+	full.RetryAfter, full.Tell = time.Second, true
 	return 0, full
 }
 
@@ -49,6 +55,9 @@ func unflushedFileBytes(s memtable.Size) int64 { return min(s.Memory, s.Written)
 // for writes, or the room that a refused write needs.
 func (c *Controller) shortOfDisk(s memtable.Size) bool {
 	room, unflushed, refused := c.cfg.Log.MaxWrite(), unflushedFileBytes(s), c.refusedDisk.Load()
+	if refused > 0 && c.cfg.Log.OutOfRoom() { // It was a stream's.
+		room = c.cfg.Log.Spare()
+	}
 	if refused > room || refused+unflushed <= room {
 		c.refusedDisk.CompareAndSwap(refused, 0)
 		refused = 0

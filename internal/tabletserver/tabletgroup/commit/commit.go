@@ -31,6 +31,8 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/replay"
 	"github.com/terntables/tern/internal/model/block"
+	"github.com/terntables/tern/internal/model/stream"
+	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/late"
 	"github.com/terntables/tern/internal/storage/wal"
 )
@@ -74,6 +76,7 @@ type Record struct {
 	Encoded  []byte        // The cells, as they are logged.
 	Urgent   bool          // As in wal.Contents.
 	Carriage *wal.Carriage // The same.
+	Mark     stream.Mark   // Tablets.Prepare sets it, if the record is streamed.
 
 	flight flight
 }
@@ -135,7 +138,7 @@ func (p *Pipeline) commit(rec *Record, tablets Tablets, check func() error) (ids
 
 func (p *Pipeline) append(rec *Record, timestamp int64) ids.Position {
 	p.pad(rec)
-	logged := replay.Record{Table: rec.Table, Now: timestamp}
+	logged := replay.Record{Table: rec.Table, Now: timestamp, Mark: rec.Mark}
 	p.parts = [2][]byte{logged.AppendHeader(p.header[:0]), rec.Encoded}
 	position := p.cfg.Log.AppendWith(wal.Contents{Cells: rec.Cells.Len(), Urgent: rec.Urgent, Carriage: rec.Carriage}, p.parts[:]...)
 	clear(p.parts[:])
@@ -167,8 +170,19 @@ func (p *Pipeline) pad(rec *Record) {
 }
 
 // AwaitDurable waits until the caller's record is durable, which also proves that the log was not fenced.
+// A broken connection does not end the wait, since the sender will ask for the outcome on another.
 func (p *Pipeline) AwaitDurable(ctx context.Context, position ids.Position) error {
-	if err := p.cfg.Log.Wait(ctx, position); err != nil {
+	err := p.cfg.Log.Wait(ctx, position)
+	if err != nil && errors.Is(context.Cause(ctx), rpc.ErrHungUp) {
+		rest := context.WithoutCancel(ctx)
+		if deadline, ok := ctx.Deadline(); ok {
+			var cancel context.CancelFunc
+			rest, cancel = context.WithDeadline(rest, deadline)
+			defer cancel()
+		}
+		err = p.cfg.Log.Wait(rest, position)
+	}
+	if err != nil {
 		return errs.New(errs.Unknown, "the write may or may not have been stored: %w", err)
 	}
 	return nil

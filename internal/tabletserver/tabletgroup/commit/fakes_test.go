@@ -108,7 +108,7 @@ type fakeShares struct {
 func (f *fakeShares) Len() int                                      { return len(f.terms) }
 func (f *fakeShares) Share(i int) (*late.ShareValidity, []late.Row) { return f.terms[i], f.rows[i] }
 func (f *fakeShares) Arrival(int, uint64) (uint64, error)           { return f.arrived, nil }
-func (f *fakeShares) Refuse(i int)                                  { f.terms[i] = nil }
+func (f *fakeShares) Refuse(i int, _ error)                         { f.terms[i] = nil }
 
 // rig is a pipeline on a fake log.
 type rig struct {

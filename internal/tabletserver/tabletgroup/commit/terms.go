@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/rpc/late"
 )
@@ -49,7 +50,7 @@ type Shares interface {
 	Share(i int) (*late.ShareValidity, []late.Row)
 	// Arrival takes the place of Tablets.Arrival.
 	Arrival(i int, epoch uint64) (uint64, error)
-	Refuse(i int)
+	Refuse(i int, why error)
 }
 
 // CommitShares is Commit for shares that came at some late.Guard.Elapsed. None of them waits for its turn.
@@ -58,8 +59,12 @@ func (p *Pipeline) CommitShares(rec *Record, tablets Tablets, shares Shares, cam
 	rec.flight = flight{table: rec.Table, cells: rec.Cells, shares: shares}
 	return p.commit(rec, tablets, func() (err error) {
 		for i := range shares.Len() {
-			if terms, rows := shares.Share(i); terms != nil && !p.acceptsShare(shares, i, terms, rows, came) {
-				shares.Refuse(i)
+			terms, rows := shares.Share(i)
+			if terms == nil {
+				continue
+			}
+			if why := p.checkShare(shares, i, terms, rows, came); why != nil {
+				shares.Refuse(i, why)
 				err = ErrOutdated
 			}
 		}
@@ -67,8 +72,17 @@ func (p *Pipeline) CommitShares(rec *Record, tablets Tablets, shares Shares, cam
 	})
 }
 
-func (p *Pipeline) acceptsShare(shares Shares, i int, terms *late.ShareValidity, rows []late.Row, came time.Duration) bool {
+// errContended is final, since only a direct write can take a place.
+var errContended = errs.New(errs.Precondition, "the share's row has just been written by another, so it must be sent straight to its owner")
+
+func (p *Pipeline) checkShare(shares Shares, i int, terms *late.ShareValidity, rows []late.Row, came time.Duration) error {
 	validity := terms.Validity()
 	arrived, err := shares.Arrival(i, terms.AssignmentEpoch)
-	return err == nil && p.cfg.Guard.Check(&validity, arrived) == nil && p.history.AddShare(&p.queue, terms, came, rows)
+	if err == nil {
+		err = p.cfg.Guard.Check(&validity, arrived)
+	}
+	if err == nil && !p.history.AddShare(&p.queue, terms, came, rows) {
+		return errContended
+	}
+	return err
 }

@@ -4,6 +4,7 @@ package maintenance
 // expire: their segment is closed, the tablets that need it are flushed, and it is trimmed. docs/design/compaction.md has the bounds.
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -43,17 +44,29 @@ type logExpiry struct {
 	at time.Time  // Unless it is zero, all that the log then has expires.
 
 	// The rest belongs to the caller of ReviewLogExpiry.
-	mark       ids.Position // What was durable
-	markedAt   time.Time    // at this moment.
+	mark       ids.Position // What was durable when markDue last held.
+	nextMark   time.Time
 	shortLived map[*Tablet]tablet.Contents
+}
+
+// markDue holds once in half of maxLogAge. The first time is random, or servers that started together would flush all their tablets together.
+func (e *logExpiry) markDue(now time.Time) bool {
+	if e.nextMark.IsZero() {
+		e.nextMark = now.Add(rand.N(maxLogAge / 2))
+	}
+	if now.Before(e.nextMark) {
+		return false
+	}
+	e.nextMark = now.Add(maxLogAge / 2)
+	return true
 }
 
 // ReviewLogExpiry tells the log which records have expired. One goroutine calls it, before each trim.
 func (m *Manager) ReviewLogExpiry() {
 	e := &m.logExpiry
-	if time.Since(e.markedAt) >= maxLogAge/2 {
+	if e.markDue(time.Now()) {
 		m.cfg.Log.Expire(e.mark)
-		e.mark, e.markedAt = m.cfg.Log.Durable(), time.Now()
+		e.mark = m.cfg.Log.Durable()
 	}
 
 	left := e.shortLived

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -79,6 +78,8 @@ type Manager struct {
 	pacer           *pacing.Pacer
 
 	tieringTurn  *semaphore.Weighted // Of one. It is taken before any tablet is reserved for a compaction.
+	heldBack     atomic.Pointer[map[ids.Table]wire.HeldBack]
+	worstHeld    map[ids.Table]heldTablet // Only the goroutine of tiering uses it.
 	tieringCheck notify.Signal
 	fetchDue     notify.Signal
 }
@@ -107,6 +108,7 @@ func (m *Manager) Run() {
 	}
 	running.Go(m.flushInBackground)
 	running.Go(m.compactInBackground)
+	running.Go(m.replanInBackground)
 	if !m.cfg.System {
 		running.Go(m.tierInBackground)
 		running.Go(m.fetchInBackground)
@@ -133,12 +135,11 @@ func (m *Manager) Busy() bool { return m.merges.Load()+m.unfetchedMerges.Load() 
 
 // Changed follows each change to the group's set of tablets, or to their rows.
 func (m *Manager) Changed() {
-	m.cfg.Admission.Freed()
 	m.compactDue.Raise()
 }
 
-// Committed is told how long each write has waited for the log.
-func (m *Manager) Committed(waited time.Duration) { m.pacer.Committed(waited) }
+// Committed follows each write that has waited for the log.
+func (m *Manager) Committed() { m.pacer.Committed(m.cfg.Log.CommitTime()) }
 
 // Flushing reports whether a flush is running.
 func (m *Manager) Flushing() bool { return m.flushes.Load() > 0 }

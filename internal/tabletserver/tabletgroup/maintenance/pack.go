@@ -26,7 +26,6 @@ func (m *Manager) packInBackground() {
 			if err != nil && m.ctx.Err() == nil {
 				m.cfg.Logger.Error("a memtable could not be packed", "table", t.Table, "keys", t.Keys, "error", err)
 			}
-			m.cfg.Admission.Freed()
 		case <-m.ctx.Done():
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/terntables/tern/internal/base/admit"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/model/block"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// maxWait is how long a client's write waits for its rows. A row that is held for longer is held for long.
-	maxWait = 400 * time.Millisecond
+	maxWait = admit.Patience
 	// fewWaiters may wait for a row that is held for long, unless their calls are large.
 	fewWaiters = 16
 	// LargeCallBytes is the size above which a call is large.
@@ -113,6 +114,7 @@ func (t *Table) await(ctx context.Context, id ID, w *Waiter, lock *rowLock, held
 		return true
 	default:
 	}
+	admit.Of(ctx).Pause()
 	if id.Table != ids.Catalog {
 		if heldForLong && (crowded || w.CallBytes > LargeCallBytes && !t.takeLargeTurn()) {
 			return false

@@ -1,5 +1,5 @@
 // Package verdict checks the record of a chaos run against the promises. It is
-// a function of the record alone. docs/developing/chaos.md says which check guards which promise.
+// a function of the record alone. ../README.md says which check guards which promise.
 package verdict
 
 import (

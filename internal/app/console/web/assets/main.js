@@ -4,12 +4,13 @@
 // {view, refresh}: its elements, made once for each list of tables, and what brings them up to date with each new overview.
 import {count, get, href} from './kit.js';
 import {overview} from './overview.js';
+import {top} from './top.js';
 import {nodes} from './nodes.js';
 import {isCatalog, rows, tablets} from './tables.js';
 import {plot} from './plot.js';
 import {events} from './events.js';
 
-const pages = new Map(Object.entries({overview, nodes, tablets, rows, plot, events}));
+const pages = new Map(Object.entries({overview, top, nodes, tablets, rows, plot, events}));
 const demo = {table: 'demo', prefix: 'truck-00001#'}; // A cluster that has only what `tern demo` writes opens on this plot.
 const $ = (/** @type {string} */ selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 
@@ -48,7 +49,7 @@ async function visit() {
 // browse is all that there is for a token that is not an admin's: the rows and plots of its own tables.
 /** @param {typeof rows | typeof plot} make @param {Params} params */
 async function browse(make, params) {
-  for (const part of ['#verdict', ...['overview', 'nodes', 'tablets', 'events'].map(page => `nav [href="#${page}"]`)]) $(part).style.display = 'none';
+  for (const part of ['#verdict', ...['overview', 'top', 'nodes', 'tablets', 'events'].map(page => `nav [href="#${page}"]`)]) $(part).style.display = 'none';
   const names = await get('tables');
   if (!names.length) throw new Error('This token may read no table, and the rest of the console is for admins.');
   const page = make(params, {table_names: names});

@@ -1,0 +1,307 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/terntables/tern"
+)
+
+// Files imports several files as if one after another, so that of two values for a cell and timestamp the later file's wins.
+//
+// Each file has an Import with a progress file of its own. A file that is finished is first added to a list, and only then
+// loses its progress. So no run that resumes writes it again, which could give its cells a second version, unless it has been overtaken.
+type Files struct {
+	Job   // Its Format is unused. The names of all the progress files begin with its ProgressFile.
+	Paths []string
+	Force bool // As in Import.
+	// Begin returns the import of a file, with Table and Format as its Job. Several calls may run at once.
+	Begin func(path string) (*Import, error)
+	// Judge is given an import that has come to its end. It returns what was amiss, such as bad lines. One call runs at a time.
+	Judge func(path string, im *Import) error
+	// OnFailure hears of each file that is not wholly in the table, also if an earlier run found so.
+	OnFailure func(path string, why error)
+
+	// Done counts the files that are wholly in the table, and Skipped those of them that an earlier run imported.
+	Done, Skipped, Failed atomic.Int64
+
+	gauge    atomic.Pointer[func() (done float64, cells int64)]
+	list     *os.File
+	listing  sync.Mutex // Is held to judge a file and add it to the list.
+	finished map[string]finishedFile
+	run      int
+}
+
+// finishedFile is a line of the list. A later one for the same path replaces it.
+type finishedFile struct {
+	Path     []byte `json:"path"` // Absolute.
+	Size     int64  `json:"size"`
+	Modified int64  `json:"modified_ns"`
+	Amiss    string `json:"amiss,omitempty"`
+	Job      string `json:"job,omitempty"` // With Amiss, which other flags may mend.
+	Written  extent `json:"written,omitzero"`
+	// These are the runs that wrote its first line and its last.
+	Began int `json:"began,omitzero"`
+	Ended int `json:"ended,omitzero"`
+	// Spare is set if it failed. A file that has never been finished has a line only for this, with a Size of -1.
+	Spare spare `json:"spare,omitzero"`
+}
+
+// Progress returns what part of the files' bytes has been dealt with, and how many cells this run has read.
+func (fl *Files) Progress() (done float64, cells int64) {
+	if gauge := fl.gauge.Load(); gauge != nil {
+		return (*gauge)()
+	}
+	return 0, 0
+}
+
+// Run goes on after a file that fails, unless the cluster is to blame or ctx has ended. It returns nil if all are wholly imported.
+func (fl *Files) Run(ctx context.Context) error {
+	paths, sizes, total := fl.inputs()
+	var err error
+	if fl.list, err = lockFile(fl.ProgressFile+".done", "import"); err != nil {
+		return fmt.Errorf("cannot keep progress in the --progress-file: %w", err)
+	}
+	defer closePartial(fl.list)
+	if err := fl.open(ctx); err != nil {
+		return err
+	}
+	var open []*turn // Those of the last files that have been begun.
+	var passed, cells int64
+	stoppedAt, traces := -1, make([]trace, len(paths))
+	for next, first := 0, 0; ; first++ {
+		for ; next < len(paths) && len(open) < filesAtOnce && stoppedAt < 0 && (next == 0 || first > 0); next++ {
+			open = append(open, fl.begin(ctx, paths[next], newTurn(slices.Clone(open), fl.run, traces[:next+1])))
+		}
+		if len(open) == 0 {
+			break
+		}
+		t, passedBefore, cellsBefore := open[0], passed, cells
+		fl.gauge.Store(new(func() (float64, int64) {
+			done, more := t.part()
+			return (float64(passedBefore) + done*float64(sizes[first])) / float64(max(total, 1)), cellsBefore + more
+		}))
+		<-t.ended
+		_, more := t.part()
+		open, passed, cells = open[1:], passed+sizes[first], cells+more
+		switch {
+		case t.skipped:
+			fl.Skipped.Add(1)
+			fallthrough
+		case t.err == nil:
+			fl.Done.Add(1)
+		case stoppedAt < 0 || !t.halts:
+			fl.Failed.Add(1)
+			fl.OnFailure(paths[first], t.err)
+			if t.halts {
+				stoppedAt = first
+			}
+		}
+	}
+	if stoppedAt >= 0 {
+		return fl.end(fmt.Errorf("the import stopped at %s, with %d files still to come", paths[stoppedAt], int64(len(paths))-fl.Done.Load()-fl.Failed.Load()))
+	}
+	if n := fl.Failed.Load(); n > 0 {
+		return fl.end(fmt.Errorf("%d of %d files are not wholly imported: mend them", n, len(paths)))
+	}
+	return cmp.Or(fl.end(nil), os.Remove(fl.list.Name()))
+}
+
+// begin starts a file's import. The first file is imported alone, so that the others find its columns in the table.
+func (fl *Files) begin(ctx context.Context, path string, t *turn) *turn {
+	go func() {
+		defer close(t.ended)
+		t.err = fl.importFile(ctx, path, t)
+		t.halts = t.err != nil && (ctx.Err() != nil || isOfCluster(t.err) || errors.Is(t.err, errHalted))
+		if t.err != nil && !t.halts {
+			_ = fl.keepPlace(ctx, t) // Without a spare, the mended file has the later ones written again.
+		}
+		t.earlier = nil
+	}()
+	return t
+}
+
+// isOfCluster reports whether the next file would fail as well.
+func isOfCluster(err error) bool {
+	return errors.Is(err, tern.ErrRefused) || errors.Is(err, tern.ErrUnknown)
+}
+
+// inputs leaves out a second mention of a file, and the import's own progress files, which a shell's * takes in.
+func (fl *Files) inputs() (paths []string, sizes []int64, total int64) {
+	seen, own := map[string]bool{}, absolute(fl.ProgressFile)
+	for _, path := range fl.Paths {
+		if name := absolute(path); !seen[name] && name != own && !isProgressOf(own, name) {
+			var size int64
+			if info, err := os.Stat(path); err == nil { // Otherwise it fails in its turn.
+				size = info.Size()
+			}
+			seen[name], paths, sizes, total = true, append(paths, path), append(sizes, size), total+size
+		}
+	}
+	return paths, sizes, total
+}
+
+func isProgressOf(own, name string) bool {
+	return name == own+".done" || strings.HasPrefix(name, own+".of-")
+}
+
+func absolute(path string) string {
+	name, _ := filepath.Abs(path) // It fails only without a working folder.
+	return cmp.Or(name, path)
+}
+
+func (fl *Files) progressOf(path string) string {
+	hash := sha256.Sum256([]byte(absolute(path)))
+	return fmt.Sprintf("%s.of-%x", fl.ProgressFile, hash[:8])
+}
+
+// open reads the list, or begins it. The flags may differ from an earlier run's, since that may be how a file is mended.
+func (fl *Files) open(ctx context.Context) error {
+	earlier, err := fl.load(ctx, checkpoint{Job: "import of files to " + fl.Table})
+	if err != nil {
+		return err
+	}
+	fl.keepTo(earlier.TableID)
+	var lines []byte
+	if fl.Resume {
+		if lines, err = io.ReadAll(fl.list); err != nil {
+			return err
+		}
+	}
+	lines, fl.finished = lines[:bytes.LastIndexByte(lines, '\n')+1], map[string]finishedFile{} // The file of a torn line still has its progress.
+	for line := range bytes.Lines(lines) {
+		var f finishedFile
+		if err := json.Unmarshal(line, &f); err != nil {
+			return fmt.Errorf("%s is damaged (%w): to start afresh, delete %s", fl.list.Name(), err, fl.ProgressFile)
+		}
+		fl.finished[string(f.Path)] = f
+	}
+	fl.run = earlier.Run + 1
+	earlier.Bytes, earlier.Run = int64(len(lines)), fl.run
+	if err := (&Import{Job: fl.Job, Force: fl.Force}).checkDrops(ctx, &earlier); err != nil {
+		return err
+	}
+	if !fl.Resume {
+		for _, path := range fl.Paths {
+			_ = os.Remove(fl.progressOf(path)) // Of a job that was given up. If it stays, the file's import says so.
+		}
+	}
+	if err := cmp.Or(fl.list.Truncate(int64(len(lines))), fl.list.Sync()); err != nil {
+		return err
+	}
+	return fl.save(earlier)
+}
+
+func (fl *Files) importFile(ctx context.Context, path string, t *turn) error {
+	earlier, found := fl.finished[absolute(path)]
+	if !found {
+		earlier = finishedFile{Path: []byte(absolute(path)), Size: -1}
+	}
+	t.listed, t.spare, *t.trace = earlier, earlier.Spare, trace{earlier.Written, earlier.Ended}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	this := finishedFile{Path: earlier.Path, Size: info.Size(), Modified: info.ModTime().UnixNano()}
+	unchanged := earlier.Size == this.Size && earlier.Modified == this.Modified
+	if unchanged {
+		again, err := t.overtaken(ctx, &earlier.Written, earlier.Began)
+		if err != nil {
+			return err
+		}
+		unchanged = !again
+	}
+	if unchanged && earlier.Amiss == "" {
+		_ = os.Remove(fl.progressOf(path)) // A kill may have left it.
+		t.skipped = true
+		return nil
+	}
+	im, err := fl.Begin(path)
+	if err != nil {
+		return err
+	}
+	job := im.job()
+	if unchanged && earlier.Job == job {
+		_ = os.Remove(fl.progressOf(path))
+		t.timed = !earlier.Written.Chosen
+		return fmt.Errorf("an earlier run said: %s. To import it again, change or touch it", earlier.Amiss)
+	}
+	im.Client, im.cluster, im.ProgressFile, im.Force = fl.Client, fl.cluster, fl.progressOf(path), fl.Force
+	if im.turn, t.timed = t, !im.mayChoose(); im.Readings == nil || im.Readings.Mapping.TimeField() == "" {
+		if err := t.awaitAll(ctx); err != nil { // Timestamps that the imports choose must rise from file to file.
+			return err
+		}
+		if slices.ContainsFunc(t.before, func(other trace) bool { return other.Reserved > t.spare.Run }) {
+			t.spare = spare{}
+		}
+	}
+	var amiss error
+	im.finish = func() error {
+		fl.listing.Lock()
+		defer fl.listing.Unlock()
+		if amiss = fl.Judge(path, im); amiss != nil {
+			this.Amiss, this.Job = strings.ToValidUTF8(amiss.Error(), "?"), job
+		}
+		this.Written, this.Began, this.Ended = t.written(), t.began, t.run
+		this.Spare, t.timed = t.spare, !this.Written.Chosen && this.Written.First != nil
+		t.listed = this
+		return fl.record(this)
+	}
+	if err = im.resumeIfBegun(); err == nil {
+		err = im.runFile(ctx, file)
+	}
+	if errors.Is(err, errChanged) {
+		err = fmt.Errorf("%w (%s)", err, im.ProgressFile)
+	} else if errors.Is(err, errTooOld) {
+		t.spare = spare{}
+	}
+	return cmp.Or(err, amiss)
+}
+
+func (fl *Files) record(f finishedFile) error {
+	line, err := json.Marshal(f)
+	if err == nil {
+		_, err = fl.list.Write(append(line, '\n'))
+	}
+	return cmp.Or(err, fl.list.Sync())
+}
+
+func (im *Import) resumeIfBegun() error {
+	_, err := os.Stat(im.ProgressFile)
+	if im.Resume = err == nil; errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (im *Import) runFile(ctx context.Context, file *os.File) error {
+	in, done, err := im.Open(file)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = in.Close() }()
+	im.turn.progress.Store(new(func() (float64, int64) { return done(), im.Cells.Load() }))
+	if err := Verify(ctx, file); err != nil {
+		return err
+	}
+	return im.Run(ctx, in)
+}

@@ -1,0 +1,28 @@
+# B1065: an import went by one server's time
+
+## How it showed
+
+`TestBugAnImportFallsBetweenThePutsAroundItWhateverItsClock/1h0m0s` failed once on full cores: the import's cell was older than a put of 2 ms before. It then passed 240 times, and 100 more.
+
+That case sets the clocks of the masters and servers an hour ahead, and not those of the storage nodes, which outvote the first master. So the cluster's time goes back to the true one, as we saw by asking for it. In the other two cases it stays with the servers.
+Every server's wall clock then counts as wrong, and each goes by the master's polls. So each is late by its own quickest poll, which on full cores can take milliseconds.
+
+Real clusters have the same fault with sound clocks, since a server stamps by its wall clock while that is within 2 s. With servers 0.3 s apart, the new test failed three times of three.
+
+## Cause
+
+The import asked only the catalog's server for the time, and puts are stamped by their tablets' servers. B397 recorded that as a cost, and its test assumed it away.
+
+## Fix
+
+An import that may choose timestamps asks every server (`Client.TimeBounds`), at its start and every second. It stamps by the fastest, and writes once the slowest has reached that.
+
+To make the followers agree more closely would only have made the failure rarer. To ask just the table's servers would need a list of all its tablets.
+
+## Test
+
+`transfer.TestBugAnImportFallsBetweenThePutsOfServersWhoseClocksDiffer`. B397's test is unchanged.
+
+## Cost
+
+One call a second to each server, and a wait for the servers' difference before the first write, or each of a stream's. A server that is silent delays the start by about 2 s, and is then left out, as one is that has just died.
