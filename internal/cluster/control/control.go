@@ -109,7 +109,7 @@ type PollRequest struct {
 // Report has a size that does not depend on the number of tablets.
 type Report struct {
 	Load    wire.Load
-	Elapsed time.Duration  // For the After of the next poll's Time.
+	Elapsed time.Duration  // From before the rest was read. It orders reports, and is the After of the next poll's Time.
 	Leaving bool           // It wants to be relieved of its tablets, and takes no more.
 	Notes   []string       // What a person should know.
 	Time    clock.Standing `cbor:",omitzero"`
@@ -131,6 +131,9 @@ type Report struct {
 	Movable []Offer         // The busiest tablets, and a few others.
 	Cold    []wire.Location // A few that could be merged with a neighbour like them.
 }
+
+// DataTablets counts the server's tablets, the catalog's aside.
+func (r *Report) DataTablets() int { return r.Load.Tablets - r.Load.CatalogTablets }
 
 // Offer is a tablet that could be moved.
 type Offer struct {
