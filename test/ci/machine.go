@@ -55,7 +55,7 @@ func (m *machine) admit(j *job) (place, bool) {
 	p := place{memory: int(memoryMargin * float64(j.expected.memory)), threads: j.threads}
 	switch j.class {
 	case timed:
-		p.pool, p.load = m.roomiestSet(), leastCharge+burstiness*j.expected.cores()
+		p.pool, p.load = m.roomiestSet(), j.charge()
 		if p.pool == nil {
 			return place{}, false
 		}
@@ -77,6 +77,9 @@ func (m *machine) admit(j *job) (place, bool) {
 	m.account(p, 1)
 	return p, true
 }
+
+// charge is how many cores of its set a timed job takes.
+func (j *job) charge() float64 { return leastCharge + burstiness*j.expected.cores() }
 
 func (m *machine) roomiestSet() (best *pool) {
 	for _, set := range m.sets {

@@ -122,11 +122,15 @@ type mentionedBy map[string][]string
 func (m mentionedBy) add(file *ast.File) {
 	for _, decl := range file.Decls {
 		if f, ok := decl.(*ast.FuncDecl); ok {
-			for node := range ast.Preorder(f) {
-				if id, ok := node.(*ast.Ident); ok {
-					m[id.Name] = append(m[id.Name], f.Name.Name)
-				}
-			}
+			m.note(f.Name.Name, f)
+		}
+	}
+}
+
+func (m mentionedBy) note(name string, code ast.Node) {
+	for node := range ast.Preorder(code) {
+		if id, ok := node.(*ast.Ident); ok {
+			m[id.Name] = append(m[id.Name], name)
 		}
 	}
 }

@@ -95,7 +95,7 @@ func (r *report) summarize() error {
 	r.printf("")
 	for _, j := range r.jobs {
 		if j.outcome == failed {
-			r.printf("FAIL %s\n%s     output: %s\n     repeat: %s", j.name, lastWords(j.log), j.log, repetition(j))
+			r.failure(j)
 		}
 	}
 	for _, why := range slices.Sorted(maps.Keys(hindered)) {
@@ -108,6 +108,10 @@ func (r *report) summarize() error {
 		return errFailed
 	}
 	return nil
+}
+
+func (r *report) failure(j *job) {
+	r.printf("FAIL %s\n%s     output: %s\n     repeat: %s", j.name, lastWords(j.log), j.log, repetition(j))
 }
 
 func repetition(j *job) string {

@@ -11,7 +11,7 @@ type edit struct {
 }
 
 // added names, for each file of the folder added, the package under GOROOT/src that gets it.
-var added = map[string]string{"runtime.go.txt": "runtime", "maps.go.txt": "internal/runtime/maps"}
+var added = map[string]string{"runtime.go.txt": "runtime", "synctest.go.txt": "testing/synctest", "maps.go.txt": "internal/runtime/maps"}
 
 var edits = []edit{
 	// One thread runs Go code, and every machine seems to have the same cores.
