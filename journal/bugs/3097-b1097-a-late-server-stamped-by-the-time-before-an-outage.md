@@ -11,12 +11,18 @@ By reading. After an outage, timestamps wait until a run count that the record n
 
 ## Fix
 
-A server waits for the record that ends the wait, for up to 5 s more.
+A server waits for the record that ends the wait, however long that takes. Its own count ends nothing, so the pause finder no longer has to allow for a wait that runs out by itself.
+
+The first fix waited for only 5 s more, so that writes would go on without a leader. That kept the wrong answer for a server that heard later, and a fault may cost time but never a right answer.
+
+A server that has only a record from before the outage has no tablet yet, and the call that gives it one carries the leader's record.
 
 ## Test
 
-`clock.TestBugAServerThatHearsLateStampsByTheTimeBeforeAnOutage`. The run on 70 servers was not repeated.
+`clock.TestBugAServerThatHearsLateStampsByTheTimeBeforeAnOutage`, with a record that is a second late and an hour late.
+
+`sim.TestAnOutageExpiresNoCellThatWasStampedAfterIt` demanded a put while no leader could tell the servers of the outage, and that put was a day old. It now demands that the put waits, and succeeds once the fault has ended. The run on 70 servers was not repeated.
 
 ## Cost
 
-After an outage, writes that take the server's time wait until it has heard. One that hears over 5 s late still stamps by the old time. Without that bound, it would wait for as long as there is no leader.
+If every machine has rebooted, and the masters are lost again within the wait of 10 to 60 s, writes that take the server's time wait until a master leads. Reads, and writes with their own timestamps, go on.

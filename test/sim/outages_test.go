@@ -213,7 +213,7 @@ func TestTheLeapsOfVersion2KeepTheirCells(t *testing.T) {
 	})
 }
 
-// The clocks and NTP are right. But the servers end their wait for NTP, and stamp a cell, before a leader has told them of the outage.
+// B1097. The clocks and NTP are right. But the servers' wait for NTP runs out long before a leader has told them of the outage.
 func TestAnOutageExpiresNoCellThatWasStampedAfterIt(t *testing.T) {
 	for name, untold := range map[string]func(*stage) (end func()){
 		"no master leads": (*stage).killMasters,
@@ -236,8 +236,11 @@ func TestAnOutageExpiresNoCellThatWasStampedAfterIt(t *testing.T) {
 				time.Sleep(time.Duration(record.WaitUntil-record.Run)*time.Microsecond - 4*time.Second)
 				end := untold(&stage{trial: v.trial})
 				showNTP()
-				v.awaitPut(table, "a")
+				if err := table.Apply(v.within(20*time.Second), []byte("early"), tern.Put("f", nil, tern.ServerTime, []byte("v"))); err == nil {
+					t.Error("a put was stamped by the time before the outage")
+				}
 				end()
+				v.awaitPut(table, "a")
 				time.Sleep(20 * time.Second)
 				v.requireValues(table, "a", "v")
 			})

@@ -66,12 +66,12 @@ type pauseFinder struct {
 	found Lapse // The latest. It includes any earlier one that was not yet recorded.
 }
 
-// resume notes a run count at which timestamps are chosen, if it is the first since they waited or were set back.
-func (p *pauseFinder) resume(now *followed, from, wall int64) {
-	if now.waits(now.run) {
+// resume notes the run count, if it is the first at which timestamps are chosen since they waited or were set back.
+func (p *pauseFinder) resume(now *followed, wall int64) {
+	if now.waits() {
 		p.unsettled = true
 	} else if p.unsettled && p.resumed == 0 && now.polled {
-		p.resumed, p.resumedLead = from, wallOr(now.run, wall-now.record.Offset())-now.elapsed.Microseconds()
+		p.resumed, p.resumedLead = now.run, wallOr(now.run, wall-now.record.Offset())-now.elapsed.Microseconds()
 	}
 }
 

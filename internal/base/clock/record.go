@@ -33,7 +33,8 @@ type Record struct {
 	RollCall RollCall `json:",omitzero" cbor:",omitzero"`
 	// Term is the run count at which the latest leader began.
 	Term int64
-	// WaitUntil is a run count before which servers choose no timestamp. After an outage, it gives the clocks time to be read.
+	// WaitUntil, unless it is zero, keeps servers from choosing timestamps. After an outage, it gives the clocks time to be read.
+	// It is the run count at which the leader means to clear it.
 	WaitUntil int64 `cbor:",omitempty"`
 	// StrictFrom, unless it is zero, is the run count since which a short silence holds age limits of over MaxOffset. Cluster version 3 lacks it.
 	StrictFrom int64 `cbor:",omitempty"`
