@@ -136,7 +136,7 @@ func (c *Client) Time(ctx context.Context) (Timestamp, error) {
 }
 
 // TimeBounds asks every server for its time. No put that ended before the call is later than fastest,
-// and none that begins after the call is earlier than slowest. A server that does not answer is left out.
+// and none that begins after the call is earlier than slowest. If a server does not answer, or has just left, the two are 6 s apart.
 func (c *Client) TimeBounds(ctx context.Context) (slowest, fastest Timestamp, _ error) {
 	low, high, err := c.inner.TimeBounds(ctx)
 	return Timestamp(low), Timestamp(high), classified(err)

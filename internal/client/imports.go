@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/base/clock"
@@ -60,33 +61,46 @@ func (c *Client) Time(ctx context.Context) (int64, error) {
 	return told.Micros, nil
 }
 
-const (
-	// MaxTimeLead is the most by which a server's time is taken to differ from another's. It allows for a wall clock that is ahead, and a poll that was slow.
-	MaxTimeLead = clock.MaxOffset + clock.MaxDelay
-	timesAtOnce = 64
-)
+const timesAtOnce = 64
 
 // TimeBounds returns what the slowest server and the fastest take for the cluster's time, as of the call's end or a little before.
-// It leaves out a server that does not answer.
+// If a server does not answer, or has just left, the bounds are as wide as servers can differ.
 func (c *Client) TimeBounds(ctx context.Context) (slowest, fastest int64, _ error) {
 	told, err := toCatalog(ctx, c, wire.ClusterTime, &wire.TimeRequest{})
 	if err != nil {
 		return 0, 0, err
 	}
 	began := time.Now()
+	leads := []time.Duration{-clock.MaxLead, clock.MaxLead}
+	if !told.Unlisted {
+		if known, ok := c.leadsOfOthers(ctx, told); ok {
+			leads = append(known, 0)
+		}
+	}
+	passed := time.Since(began)
+	return told.Micros + (passed + slices.Min(leads)).Microseconds(), told.Micros + (passed + slices.Max(leads)).Microseconds(), nil
+}
+
+// leadsOfOthers returns how far each server's time is ahead of the one that the catalog's has just told, and whether all have answered.
+func (c *Client) leadsOfOthers(ctx context.Context, told *wire.ServerTime) (_ []time.Duration, ok bool) {
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, firstSilence)
 	defer cancel()
+	var silent atomic.Bool
 	leads := parallel.Map(timesAtOnce, told.Others, func(addr string) time.Duration {
 		other, err := watched(ctx, c, addr, wire.ClusterTime, &wire.TimeRequest{Other: true}, c.whileAnswers(addr))
 		if err != nil {
+			silent.Store(true)
+			cancel()
+			return 0
+		}
+		if other.Micros == 0 {
 			return 0
 		}
 		lead := time.Duration(other.Micros-told.Micros)*time.Microsecond - time.Since(began)
-		return min(max(lead, -MaxTimeLead), MaxTimeLead)
+		return min(max(lead, -clock.MaxLead), clock.MaxLead)
 	})
-	leads = append(leads, 0)
-	passed := time.Since(began)
-	return told.Micros + (passed + slices.Min(leads)).Microseconds(), told.Micros + (passed + slices.Max(leads)).Microseconds(), nil
+	return leads, !silent.Load()
 }
 
 func (c *Client) whileAnswers(addr string) judge {

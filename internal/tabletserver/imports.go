@@ -31,7 +31,7 @@ func (s *server) lastDrop(ctx context.Context, request *wire.LastDropRequest) (*
 func (s *server) clusterTime(_ context.Context, request *wire.TimeRequest) (*wire.ServerTime, error) {
 	if request.Other {
 		if !s.time.Standing().Polled {
-			return nil, errs.New(errs.NotServing, "no master has told this server the time")
+			return &wire.ServerTime{}, nil
 		}
 		now, err := s.stampTime()
 		return &wire.ServerTime{Micros: now}, err
@@ -40,7 +40,7 @@ func (s *server) clusterTime(_ context.Context, request *wire.TimeRequest) (*wir
 	if err != nil {
 		return nil, err
 	}
-	reply := &wire.ServerTime{Micros: now}
+	reply := &wire.ServerTime{Micros: now, Unlisted: s.unlisted.Load() || s.stale()}
 	for _, other := range s.roster.All() {
 		if other.Addr != s.Addr {
 			reply.Others = append(reply.Others, other.Addr)

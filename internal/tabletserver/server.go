@@ -112,6 +112,7 @@ type server struct {
 	gone      movedTablets
 	arrivals  relay.MoveLog
 	reserved  reservations
+	unlisted  atomic.Bool // See watchDepartures.
 
 	takePulse func(_ *incarnation, mark uint64) *control.Pulse // Set before any call is answered.
 	meter     health.Meter
@@ -170,6 +171,7 @@ func Run(ctx context.Context, c Config) error {
 	running.Go(func() { s.meter.Run(life, nil) })
 	running.Go(func() { s.watchVolumes(life) })
 	running.Go(func() { s.followWatermark(life) })
+	running.Go(s.watchDepartures(life))
 	s.handleData(&calls)
 	s.handleRelaying(life, &calls)
 	s.handleCatalog(&calls)

@@ -19,10 +19,18 @@ An import that may choose timestamps asks every server (`Client.TimeBounds`), at
 
 To make the followers agree more closely would only have made the failure rarer. To ask just the table's servers would need a list of all its tablets.
 
+At first it left out a server that was silent or had just gone, and so could still be older than that server's last puts. Now the bounds are then as wide as servers can differ, 3 s either way (`clock.MaxLead`).
+The catalog's server says whether one has just gone: from when one leaves its list until 3 s after a leader's record shows that it is fenced. It says the same after its own start, unless the cluster is new, and while its own lease is overdue.
+
+Two other ways were weighed. To wait until the silent server answers would stop every import, of any table, while one server is cut off and no master leads. To read the tablets' last timestamps would need all of them to be served, and would not bound the puts that come after the import.
+
+When the bounds narrow again, a chunk that was stamped by the wide ones must still wait for the slowest server. So the wait goes by the widest that they have been.
+
 ## Test
 
 `transfer.TestBugAnImportFallsBetweenThePutsOfServersWhoseClocksDiffer`. B397's test is unchanged.
+`transfer.TestBugAnImportFollowsThePutOfAServerThatItCannotAsk` stops or kills the server whose fast clock has just stamped a put.
 
 ## Cost
 
-One call a second to each server, and a wait for the servers' difference before the first write, or each of a stream's. A server that is silent delays the start by about 2 s, and is then left out, as one is that has just died.
+One call a second to each server, and a wait for the servers' difference before the first write, or each of a stream's. While a server is silent, and for about 4 s after one has stopped or the cluster has restarted, that wait is 6 s.

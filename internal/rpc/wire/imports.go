@@ -22,8 +22,10 @@ type TimeRequest struct {
 
 // ServerTime is what one server takes for the cluster's time.
 type ServerTime struct {
-	Micros int64
+	Micros int64    // Zero from one of the Others that no master has told the time, and that so has no tablet.
 	Others []string `cbor:",omitempty"` // The catalog's server gives the addresses of the other servers.
+	// Unlisted says that a server which is not among those may stamp puts, or has just done so.
+	Unlisted bool `cbor:",omitempty"`
 }
 
 // LastDropRequest names a table.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
-	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/base/clock"
 )
 
 var processBegan = time.Now()
@@ -20,6 +20,7 @@ func ownTime() tern.Timestamp { return tern.At(processBegan.Add(time.Since(proce
 // A timestamp that the import chooses is by the fastest, and is not used until the slowest has reached it.
 type clusterClock struct {
 	slowest, fastest atomic.Int64 // From ownTime.
+	widest           atomic.Int64 // The most that the two have been apart.
 }
 
 // follow sets the clock, and keeps it right until ctx ends. Unless it must be exact, it asks only one server.
@@ -48,17 +49,21 @@ func (c *clusterClock) set(ctx context.Context, cluster *tern.Client, exact bool
 		fastest = slowest
 	}
 	if answered := ownTime(); err == nil {
-		c.slowest.Store(min(max(c.slowest.Load(), int64(slowest-answered)), int64(slowest-asked)))
-		c.fastest.Store(min(max(c.fastest.Load(), int64(fastest-answered)), int64(fastest-asked)))
+		low := min(max(c.slowest.Load(), int64(slowest-answered)), int64(slowest-asked))
+		high := min(max(c.fastest.Load(), int64(fastest-answered)), int64(fastest-asked))
+		c.widest.Store(max(c.widest.Load(), min(high-low, 2*clock.MaxLead.Microseconds())))
+		c.slowest.Store(low)
+		c.fastest.Store(high)
 	}
 	return err
 }
 
 func (c *clusterClock) now() tern.Timestamp { return ownTime() + tern.Timestamp(c.fastest.Load()) }
 
-// lead is how far now is ahead of the slowest server. The bound is for a moment at which set has moved only one of the two.
-func (c *clusterClock) lead() tern.Timestamp {
-	return tern.Timestamp(min(max(c.fastest.Load()-c.slowest.Load(), 0), 2*client.MaxTimeLead.Microseconds()))
+// reached returns the time of the slowest server. That is taken to be no further before a result of now
+// than the servers have ever been apart, so that a clock which is set back stalls nothing.
+func (c *clusterClock) reached(chosen tern.Timestamp) tern.Timestamp {
+	return max(ownTime()+tern.Timestamp(c.slowest.Load()), chosen-tern.Timestamp(c.widest.Load()))
 }
 
 // futureLimit is the table's limit on timestamps. A file is judged as of when its import first began, so that a run

@@ -92,9 +92,8 @@ func (r *course) release(ctx context.Context) error {
 }
 
 // await returns once a put on any server, which gets a whole millisecond, would be no older than highest.
-// It counts from the chunk's own timestamp at the earliest, so that a clock which is set back stalls nothing.
 func (r *course) await(ctx context.Context, own, highest tern.Timestamp) error {
-	now := max(max(r.clock.now(), own)-r.clock.lead(), r.awaited)
+	now := max(r.clock.reached(own), r.awaited)
 	if r.Timestamp != tern.ServerTime || ceilMillisecond(highest) <= now {
 		return nil
 	}

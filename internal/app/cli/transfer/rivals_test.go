@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/keys"
@@ -207,6 +208,45 @@ func TestBugAnImportFallsBetweenThePutsOfServersWhoseClocksDiffer(t *testing.T) 
 			values += c[strings.Index(c, "="):]
 		}
 		testkit.Equal(t, "the versions", values, strings.Repeat("=after=imported=before", len(rows)))
+	}
+}
+
+// B1065. The server that has stamped a put by a fast clock cannot be asked for its time.
+func TestBugAnImportFollowsThePutOfAServerThatItCannotAsk(t *testing.T) {
+	for _, fate := range []string{"stopped", "killed", "killed and still listed"} {
+		t.Run(fate, func(t *testing.T) {
+			var lead time.Duration
+			r := rigWith(t, clustertest.Options{LeaseTTL: time.Minute, ServerClock: func() clock.Machine { return offsetClock{clock.OrProcess(nil), lead} }})
+			im, row := &Import{Job: r.job("t", CSV), Timestamp: tern.ServerTime}, []byte("a")
+			lead = 1500 * time.Millisecond
+			fast := r.cluster.StartServer()
+			testkit.Check(t, backoff.Until(t.Context(), func() error { return r.client.Move(t.Context(), "t", row, fast.Name) }))
+			put := func(value string) {
+				testkit.Check(t, r.client.Table("t").Apply(t.Context(), row, tern.Put("f", []byte("v"), tern.ServerTime, []byte(value))))
+			}
+			put("before")
+			switch fate {
+			case "stopped":
+				fast.Stop()
+			case "killed":
+				fast.Kill()
+			default:
+				r.cluster.Masters[0].Kill()
+				fast.Kill()
+				slowest, fastest, err := r.client.TimeBounds(t.Context())
+				testkit.Check(t, err)
+				testkit.Equal(t, "the width of the bounds", (time.Duration(fastest-slowest) * time.Microsecond).Round(time.Millisecond), 2*clock.MaxLead)
+				return
+			}
+			testkit.Check(t, im.Run(t.Context(), strings.NewReader("key,f:v\na,imported\n")))
+			time.Sleep(2 * time.Millisecond)
+			put("after")
+			var values string
+			for _, c := range r.cells("t") {
+				values += c[strings.Index(c, "="):]
+			}
+			testkit.Equal(t, "the versions", values, "=after=imported=before")
+		})
 	}
 }
 

@@ -1,0 +1,65 @@
+package tabletserver
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// unlistedCheckEvery is how often a server looks whether one that has left the roster has been fenced.
+const unlistedCheckEvery = 250 * time.Millisecond
+
+// watchDepartures keeps s.unlisted: whether a server that is not in the roster may stamp puts, or has stamped some that may still be in the future.
+// It must be called before any call is answered, and returns the function that goes on until ctx ends.
+func (s *server) watchDepartures(ctx context.Context) func() {
+	known, changed := s.roster.Get()
+	// Unless nothing has been served yet, one may have left just before this server began.
+	s.unlisted.Store(slices.ContainsFunc(s.catalog.Roots(), func(root wire.Location) bool { return root.Owner.Incarnation != 0 }))
+	return func() {
+		var leftAt int64       // The run count, once it is known.
+		var fencedAt time.Time // Likewise.
+		for {
+			var again <-chan time.Time
+			if s.unlisted.Load() {
+				again = time.After(unlistedCheckEvery)
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-changed:
+			case <-again:
+			}
+			before := known
+			known, changed = s.roster.Get()
+			record, _ := s.time.Record()
+			switch standing := s.time.Standing(); {
+			case anyLeft(before, known):
+				s.unlisted.Store(true)
+				leftAt, fencedAt = 0, time.Time{}
+			case leftAt == 0:
+				if standing.Polled {
+					leftAt = standing.Run
+				}
+			case fencedAt.IsZero():
+				if record.Heard > leftAt { // A leader holds that back for a server that it has neither heard nor fenced.
+					fencedAt = time.Now()
+				}
+			case time.Since(fencedAt) > clock.MaxLead:
+				s.unlisted.Store(false)
+			}
+		}
+	}
+}
+
+func anyLeft(before, after []registry.Server) bool {
+	stayed := make(map[ids.Incarnation]bool, len(after))
+	for _, server := range after {
+		stayed[server.Incarnation] = true
+	}
+	return slices.ContainsFunc(before, func(server registry.Server) bool { return !stayed[server.Incarnation] })
+}
