@@ -6,7 +6,7 @@ const (
 	// setSize is how many cores a timed job may use. One that floods its server can then starve only its own set.
 	setSize = 8
 	// A timed job is charged more than its average, since it comes in bursts, and something even if it only waits.
-	burstiness  = 1.6
+	burstiness  = 2
 	leastCharge = 0.25
 	// Jobs that give way are started up to this many times the cores, so that none idles when some of them wait.
 	overbooking  = 1.25
@@ -66,6 +66,9 @@ func (m *machine) admit(j *job) (place, bool) {
 			m.reserved = p.pool
 		}
 	case simulated:
+		if m.builds.jobs > 0 && m.builds.load+m.simulated.load >= float64(len(m.cores)) { // The timed jobs wait for the builds.
+			return place{}, false
+		}
 		// On the seeded runtime each keeps one core busy, and so do most on the stock one.
 		p.pool, p.load, p.threads = m.simulated, 1, cmp.Or(j.threads, fewThreads)
 	case build:

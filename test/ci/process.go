@@ -129,10 +129,10 @@ func (l *launcher) commandLine(j *job, p place) (argv []string) {
 	if l.taskset != nil {
 		argv = append(slices.Clone(l.taskset), formatCores(p.pool.cores))
 	}
-	switch j.class {
-	case build:
+	switch {
+	case j.class == build && j.step != prepare: // Preparations come in long chains, which would hold up the timed jobs.
 		argv = append(argv, l.nice...)
-	case simulated:
+	case j.class == simulated:
 		argv = slices.Concat(argv, l.nice, l.idle)
 	}
 	return append(argv, j.argv...)

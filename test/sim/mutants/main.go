@@ -37,7 +37,7 @@ const (
 	controlName    = "none"
 	// unoptimizedTests shortens the build. It applies to package sim alone.
 	unoptimizedTests = "-gcflags=-N -l"
-	// hangLimit is long, since .ci/run gives a simulation only the time that nothing else wants.
+	// hangLimit is long, since .ci/run gives a planted bug a low priority.
 	hangLimit = "1h"
 )
 
