@@ -390,9 +390,9 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 		}
 	})
 	l.assigner = assign.Start(l.Term, l.serverMgr)
-	l.balancer = balancer.Start(l.Term, l.serverMgr, l.assigner)
 	drops := droplog.Start(l.Term, droplog.MaxBytes)
 	l.tables = tables.Start(l.Term, l.serverMgr, l.assigner, drops)
+	l.balancer = balancer.Start(l.Term, l.serverMgr, l.assigner, l.tables.MayCut)
 	l.streams = streams.Start(l.Term, l.serverMgr, l.tables)
 	l.replicas = replicas.Start(l.Term, l.tables, l.streams)
 	l.replicationMgr = replication.New(l.AsLeader, l.Files, l.master.LostAfter, l.serverMgr.Draining, l.Log)

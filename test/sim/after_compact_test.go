@@ -3,10 +3,12 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/cluster/control"
 	"github.com/terntables/tern/test/sim/world"
@@ -114,6 +116,55 @@ func TestBugANewLeaderLeavesTheKeyOfAMovedCutInALog(t *testing.T) {
 		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c ")
 		time.Sleep(time.Minute)
 		testkit.Equal(t, "the file with the key", st.fileWith([]byte(key)), "")
+	})
+}
+
+// B1115. The leader is replaced before or after the splits, while the erasure is unfinished.
+func TestBugACompactionUndoesLaterSplits(t *testing.T) {
+	for _, replaced := range []string{"never", "before", "after"} {
+		t.Run(replaced, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				st.compactCutsAtDeletedRows("bob", "dave")
+				if replaced == "before" {
+					st.killMasters()()
+					_, err := st.admin.Status(st.within(serviceLimit)) // So that no split is sent to the dead leader.
+					st.must(err)
+				}
+				for _, key := range []string{"dave", "x", "y"} {
+					st.must(st.admin.Split(st.within(serviceLimit), notes, []byte(key)))
+				}
+				if replaced == "after" {
+					testkit.Equal(t, "the erasures that the next leader finds", st.erasures(), 1)
+					st.killMasters()()
+				}
+				testkit.Equal(t, "the cuts", st.cutsInAMinute(), "dave x y ")
+				time.Sleep(time.Minute)
+				testkit.Equal(t, "the erasures that are left", st.erasures(), 0)
+			})
+		})
+	}
+}
+
+// B1125. Every order takes half a second, so the other table's empty tablets take minutes to merge.
+func TestBugAnErasureWaitsForAnotherTable(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		var cuts [][]byte
+		for i := range 200 {
+			cuts = append(cuts, fmt.Appendf(nil, "%03d", i))
+		}
+		st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "large", Families: []tern.Family{{Name: "f"}}}, cuts...))
+		st.must(st.admin.Compact(st.within(serviceLimit), "large"))
+		defer st.Intercept(func(s world.Step) world.Fate {
+			if s.What == string(control.Do) {
+				time.Sleep(time.Second / 2)
+			}
+			return world.Proceed
+		})()
+		time.Sleep(6 * time.Second)
+		st.put("carol", "kept")
+		st.compactCutsAtDeletedRows("bob")
+		testkit.Equal(t, "the cuts", st.cutsInAMinute(), "c ")
+		testkit.Equal(t, "the other table is still being merged", len(st.rows("large")) > 1, true)
 	})
 }
 

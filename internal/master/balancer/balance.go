@@ -50,6 +50,7 @@ type Balancer struct {
 	*lead.Term
 	serverMgr *servermgr.Manager
 	assigner  *assign.Assigner
+	mayCut    MayCut
 	resting   cooldownList
 
 	// Only balance uses these.
@@ -59,9 +60,12 @@ type Balancer struct {
 	lastMoves   []balance.Move // Of its latest round.
 }
 
+// MayCut fails while a cut that an administrator asks for would not last.
+type MayCut func(_ context.Context, table ids.Table, key []byte) error
+
 // Start balances and merges for the rest of the term.
-func Start(term *lead.Term, servers *servermgr.Manager, assigner *assign.Assigner) *Balancer {
-	b := &Balancer{Term: term, serverMgr: servers, assigner: assigner}
+func Start(term *lead.Term, servers *servermgr.Manager, assigner *assign.Assigner, mayCut MayCut) *Balancer {
+	b := &Balancer{Term: term, serverMgr: servers, assigner: assigner, mayCut: mayCut}
 	b.Repeat("weighing the servers", servermgr.PollEvery, b.weigh)
 	b.Repeat("balancing", servermgr.PollEvery, b.balance)
 	b.Repeat("merging cold tablets", mergeEvery, b.mergeCold)

@@ -29,6 +29,9 @@ func (b *Balancer) Split(ctx context.Context, request *wire.TabletRequest) (*rpc
 	}
 	tried := false
 	return b.reshape(ctx, request, func(table schema.Table, row catalog.Row) (bool, error) {
+		if err := b.mayCut(ctx, table.ID, request.Key); err != nil {
+			return false, err
+		}
 		if bytes.Equal(row.Range.Start, request.Key) {
 			if tried {
 				return true, nil

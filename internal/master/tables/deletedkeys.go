@@ -15,31 +15,38 @@ import (
 
 // moveCutsOffDeletedRows sees that every cut among some keys is a prefix of a row of the tablet that it begins, so that none tells of a deleted row.
 // Only keys that have no rows change their tablet. It goes by the present state alone, so it also finishes what an earlier leader began.
-func (t *Manager) moveCutsOffDeletedRows(table schema.Table, within keys.Set) (failure error) {
+func (t *Manager) moveCutsOffDeletedRows(table schema.Table, within keys.Set, advanced func()) (failure error) {
 	if len(within) == 0 {
 		return nil
 	}
-	listing, cancel := context.WithTimeout(t.Ctx, catalogTimeout)
-	defer cancel()
-	rows, err := t.Catalog.Rows(listing, table.ID, keys.Range{}, catalog.Skip{Bodies: true})
+	var rows []catalog.Row
+	err := inTurn(t.Ctx, t.cleanups.moving, func(ctx context.Context) (err error) {
+		rows, err = t.Catalog.Rows(ctx, table.ID, keys.Range{}, catalog.Skip{Bodies: true})
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	moved := false
-	for i := 1; i < len(rows) && t.Ctx.Err() == nil; i++ {
+	for i := 1; i < len(rows); i++ {
 		if !within.Contains(rows[i].Range.Start) {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(t.Ctx, catalogTimeout)
-		vacated, err := t.vacate(ctx, rows[i])
-		if vacated {
-			moved, err = true, t.mergeAtEnd(ctx, table, rows[i-1].Range)
+		err := inTurn(t.Ctx, t.cleanups.moving, func(ctx context.Context) error {
+			vacated, err := t.vacate(ctx, rows[i])
+			if !vacated {
+				return err
+			}
+			moved = true
+			return t.mergeAtEnd(ctx, table, rows[i-1].Range)
+		})
+		if err == nil {
+			advanced()
+			continue
 		}
-		if cancel(); errors.Is(err, context.DeadlineExceeded) {
-			failure = err
+		failure = err
+		if errors.Is(err, context.DeadlineExceeded) || t.Ctx.Err() != nil {
 			break
-		} else if err != nil {
-			failure = err
 		}
 	}
 	if moved { // The servers log their tablets' rows.

@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
@@ -12,8 +13,10 @@ import (
 type Erasure struct {
 	Table ids.Table
 	// Partial says that only some rows were.
-	Partial  bool `json:",omitzero"`
-	revision kv.Revision
+	Partial bool `json:",omitzero"`
+	// CutsMoved says that the cuts have been moved off deleted rows. Those that there are now may be later ones, and stay.
+	CutsMoved bool `json:",omitzero"`
+	revision  kv.Revision
 }
 
 func (e Erasure) key() string {
@@ -31,6 +34,24 @@ func (e Erasure) ReplacedBy(other Erasure) bool {
 // BeginErasure records one, in the place of any earlier one like it.
 func (t *Term) BeginErasure(ctx context.Context, e Erasure) (_ Erasure, err error) {
 	e.revision, err = t.commitAt(ctx, nil, put(e.key(), e))
+	return e, err
+}
+
+// NoteCutsMoved sets CutsMoved, unless a later erasure has taken the place of this one. It may be repeated.
+func (t *Term) NoteCutsMoved(ctx context.Context, e Erasure) (Erasure, error) {
+	moved := e
+	moved.CutsMoved = true
+	if _, err := t.kv.Txn(ctx, []kv.Unchanged{t.lasts, {Key: e.key(), Revision: e.revision}}, put(e.key(), moved)); err != nil {
+		return e, err
+	}
+	stored, revision, err := get[Erasure](ctx, t.Registry, e.key())
+	stored.revision = revision
+	switch {
+	case err == nil && revision == e.revision:
+		return e, errs.New(errs.NotServing, "this master no longer leads")
+	case err == nil && stored.CutsMoved:
+		return stored, nil
+	}
 	return e, err
 }
 
