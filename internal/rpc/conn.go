@@ -193,10 +193,11 @@ func (c *conn) readHeader() (header, error) {
 	if err != nil {
 		return header{}, unexpected(err)
 	}
-	if 0 < b[0] && b[0] <= lastEarlierVersion {
-		c.peerVersion = b[0]
-		return header{}, ErrEarlierVersion
-	} else if b[0] != version {
+	if b[0] != version {
+		if slices.Contains(earlierVersions, b[0]) {
+			c.peerVersion = b[0]
+			return header{}, ErrEarlierVersion
+		}
 		return header{}, errs.New(errs.Corrupt,
 			"the peer does not speak version %d of Tern's protocol: check the address, and both ends' versions", version)
 	}

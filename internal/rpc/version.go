@@ -7,11 +7,10 @@ import (
 
 // Each frame begins with the protocol's version, so neither end acts on a byte from a peer that has another.
 // It differs from each earlier one in two bits, so that a flipped bit cannot pass for a refusal.
-const (
-	version = 7
-	// lastEarlierVersion is that of cluster versions 3 to 6. Cluster versions 1 and 2 had 1.
-	lastEarlierVersion = 2
-)
+const version = 8
+
+// earlierVersions are those of cluster versions 1 and 2, of 3 to 6, and of 7.
+var earlierVersions = []byte{1, 2, 7}
 
 // ErrEarlierVersion is in the error of a call to a node of such a program. The node has refused the call.
 var ErrEarlierVersion = errs.New(errs.Unreachable, "it runs an earlier version of Tern, which this one does not talk to: "+

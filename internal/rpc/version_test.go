@@ -25,7 +25,8 @@ func listenLocally(t *testing.T) net.Listener {
 
 func TestACallerOfTheEarlierVersionIsToldToRebuild(t *testing.T) {
 	callAsEarlier(t, 1)
-	callAsEarlier(t, lastEarlierVersion)
+	callAsEarlier(t, 2)
+	callAsEarlier(t, 7)
 }
 
 func callAsEarlier(t *testing.T, earlierVersion byte) {
@@ -52,7 +53,8 @@ func callAsEarlier(t *testing.T, earlierVersion byte) {
 // Its caller may then try another node, and knows that nothing was changed.
 func TestANodeOfTheEarlierVersionIsUnreachable(t *testing.T) {
 	callEarlierNode(t, 1)
-	callEarlierNode(t, lastEarlierVersion)
+	callEarlierNode(t, 2)
+	callEarlierNode(t, 7)
 }
 
 func callEarlierNode(t *testing.T, earlierVersion byte) {

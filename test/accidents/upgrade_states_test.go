@@ -33,6 +33,10 @@ func TestUpgradeAfterACrashOfVersion6(t *testing.T) {
 	upgradeFrom(t, earlierState{version: 6, killed: true})
 }
 func TestUpgradeAfterAStopOfVersion6(t *testing.T) { upgradeFrom(t, earlierState{version: 6}) }
+func TestUpgradeAfterACrashOfVersion7(t *testing.T) {
+	upgradeFrom(t, earlierState{version: 7, killed: true})
+}
+func TestUpgradeAfterAStopOfVersion7(t *testing.T) { upgradeFrom(t, earlierState{version: 7}) }
 
 func TestUpgradeInTheMiddleOfARollFromVersion3(t *testing.T) {
 	upgradeFrom(t, earlierState{version: 3, rolled: []string{"master1", "store1", "server1"}})

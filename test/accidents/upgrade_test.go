@@ -88,6 +88,7 @@ func mustSurviveUpgrade(c *cluster) {
 
 func TestUpgradeAfterACrashOf54a231f(t *testing.T)  { upgradeAfterACrash(t, "54a231f") }
 func TestUpgradeAfterACrashOf5206ee07(t *testing.T) { upgradeAfterACrash(t, "5206ee07") }
+func TestUpgradeAfterACrashOf043d5399(t *testing.T) { upgradeAfterACrash(t, "043d5399") }
 func TestUpgradeAfterACrashOf82e4e8d6(t *testing.T) { upgradeAfterACrash(t, "82e4e8d6") }
 
 // Every node is killed, and so every log is unsealed. Afterwards the earlier program gets neither the folders nor an answer.
@@ -115,7 +116,7 @@ func upgradeAfterACrash(t *testing.T, commit string) {
 			before := folderState(c, node)
 			c.start(node)
 			c.awaitExit(node)
-			mustLog(c, node, "the label has format 3")
+			mustLog(c, node, "the label has format 4")
 			mustBeUnchanged(c, node, before)
 		}
 		c.binary = currentBinary(t)
@@ -127,6 +128,7 @@ func upgradeAfterACrash(t *testing.T, commit string) {
 
 func TestUpgradeOfAFleetFrom54a231f(t *testing.T)  { upgradeOfAFleet(t, "54a231f") }
 func TestUpgradeOfAFleetFrom5206ee07(t *testing.T) { upgradeOfAFleet(t, "5206ee07") }
+func TestUpgradeOfAFleetFrom043d5399(t *testing.T) { upgradeOfAFleet(t, "043d5399") }
 func TestUpgradeOfAFleetFrom82e4e8d6(t *testing.T) { upgradeOfAFleet(t, "82e4e8d6") }
 
 // A table has time windows in files, and long logs. The power is cut during another import, so those logs may end in a torn record.
@@ -177,6 +179,7 @@ func upgradeOfAFleet(t *testing.T, commit string) {
 
 func TestUpgradeWithABucketFrom54a231f(t *testing.T)  { upgradeWithABucket(t, "54a231f") }
 func TestUpgradeWithABucketFrom5206ee07(t *testing.T) { upgradeWithABucket(t, "5206ee07") }
+func TestUpgradeWithABucketFrom043d5399(t *testing.T) { upgradeWithABucket(t, "043d5399") }
 func TestUpgradeWithABucketFrom82e4e8d6(t *testing.T) { upgradeWithABucket(t, "82e4e8d6") }
 
 // The nodes are stopped in good order. The files, and a copy of a backup, are in a bucket.
@@ -210,6 +213,7 @@ func upgradeWithABucket(t *testing.T, commit string) {
 
 func TestUpgradeKilledAtEveryStepFrom54a231f(t *testing.T)  { upgradeKilledAtEveryStep(t, "54a231f") }
 func TestUpgradeKilledAtEveryStepFrom5206ee07(t *testing.T) { upgradeKilledAtEveryStep(t, "5206ee07") }
+func TestUpgradeKilledAtEveryStepFrom043d5399(t *testing.T) { upgradeKilledAtEveryStep(t, "043d5399") }
 func TestUpgradeKilledAtEveryStepFrom82e4e8d6(t *testing.T) { upgradeKilledAtEveryStep(t, "82e4e8d6") }
 
 // The new program is killed again and again, each time a little later, until it has had time to recover every tablet.
@@ -291,6 +295,7 @@ func TestBugARecoveryFromAFolderOfBeforeTheUpgradeIgnoresTheCopies(t *testing.T)
 
 func TestUpgradeOfTernUpFrom54a231f(t *testing.T)  { upgradeOfTernUp(t, "54a231f") }
 func TestUpgradeOfTernUpFrom5206ee07(t *testing.T) { upgradeOfTernUp(t, "5206ee07") }
+func TestUpgradeOfTernUpFrom043d5399(t *testing.T) { upgradeOfTernUp(t, "043d5399") }
 func TestUpgradeOfTernUpFrom82e4e8d6(t *testing.T) { upgradeOfTernUp(t, "82e4e8d6") }
 
 // The new version's `tern up` runs on a folder that the old version's made.
@@ -317,7 +322,7 @@ func upgradeOfTernUp(t *testing.T, commit string) {
 		before := folderState(c, "up")
 		c.spawn("up", "up", "--dir", c.dir("up"), "--port", "0")
 		c.awaitExit("up")
-		mustLog(c, "up", "the label has format 3")
+		mustLog(c, "up", "the label has format 4")
 		mustBeUnchanged(c, "up", before)
 	})
 }

@@ -57,6 +57,7 @@ func mustBeUnchanged(c *cluster, node string, before map[string]string) {
 
 func TestTheOldRollingStepsFrom54a231f(t *testing.T)  { theOldRollingSteps(t, "54a231f") }
 func TestTheOldRollingStepsFrom5206ee07(t *testing.T) { theOldRollingSteps(t, "5206ee07") }
+func TestTheOldRollingStepsFrom043d5399(t *testing.T) { theOldRollingSteps(t, "043d5399") }
 func TestTheOldRollingStepsFrom82e4e8d6(t *testing.T) { theOldRollingSteps(t, "82e4e8d6") }
 
 // An operator restarts one node of each role with the new program, reads its log, and goes back.
@@ -166,6 +167,9 @@ func TestNodesThatSleptThroughAnUpgradeFrom54a231f(t *testing.T) {
 func TestNodesThatSleptThroughAnUpgradeFrom5206ee07(t *testing.T) {
 	nodesThatSleptThroughAnUpgrade(t, "5206ee07")
 }
+func TestNodesThatSleptThroughAnUpgradeFrom043d5399(t *testing.T) {
+	nodesThatSleptThroughAnUpgrade(t, "043d5399")
+}
 func TestNodesThatSleptThroughAnUpgradeFrom82e4e8d6(t *testing.T) {
 	nodesThatSleptThroughAnUpgrade(t, "82e4e8d6")
 }
@@ -241,7 +245,7 @@ func TestSleepersOfVersion1GetNoLease(t *testing.T) {
 
 // Certificates and tokens stay good, and every refusal works through TLS.
 func TestUpgradeWithTLS(t *testing.T) {
-	for _, commit := range []string{"54a231f", "82e4e8d6", "5206ee07"} {
+	for _, commit := range []string{"54a231f", "82e4e8d6", "5206ee07", "043d5399"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			earlier, certs := testkit.EarlierProgram(t, commit), t.TempDir()
@@ -285,6 +289,9 @@ func TestAnUpgradeWithAnOutsideEtcdFrom7329fbd1(t *testing.T) {
 }
 func TestAnUpgradeWithAnOutsideEtcdFrom5206ee07(t *testing.T) {
 	anUpgradeWithAnOutsideEtcd(t, "5206ee07")
+}
+func TestAnUpgradeWithAnOutsideEtcdFrom043d5399(t *testing.T) {
+	anUpgradeWithAnOutsideEtcd(t, "043d5399")
 }
 func TestAnUpgradeWithAnOutsideEtcdFrom82e4e8d6(t *testing.T) {
 	anUpgradeWithAnOutsideEtcd(t, "82e4e8d6")

@@ -79,7 +79,7 @@ func TestLaterVersionsAreRefusedByName(t *testing.T) {
 		_, err = conn.Write([]byte{3, 1, 0, 0, 0, 0, 0, 0, 0, 0})
 		must(t, err)
 		answer, _ := io.ReadAll(conn)
-		contains(t, n.Name, string(answer), "version 7 of Tern's protocol")
+		contains(t, n.Name, string(answer), "version 8 of Tern's protocol")
 		must(t, conn.Close())
 	}
 
@@ -89,7 +89,7 @@ func TestLaterVersionsAreRefusedByName(t *testing.T) {
 	c.rerun("store-1").fails("identity.2.", "knows only format 1")
 
 	c.kill("master-1")
-	const label = `{"Format":4,"Owner":"master master-1"}`
+	const label = `{"Format":5,"Owner":"master master-1"}`
 	must(t, os.WriteFile(filepath.Join(c.node("master-1").Dir, "LABEL"), fmt.Appendf(nil, "%s\n%08x\n", label, crc32.ChecksumIEEE([]byte(label))), 0o600))
-	c.rerun("master-1").fails("format 4", "knows only those up to 3")
+	c.rerun("master-1").fails("format 5", "knows only those up to 4")
 }

@@ -110,7 +110,7 @@ type webAttack struct {
 }
 
 // raftPath is where a master takes the messages of Raft.
-const raftPath = "/tern/7/raft"
+const raftPath = "/tern/8/raft"
 
 func (r *rig) webAttacks() (attacks []webAttack) {
 	const site = "http://evil.example"

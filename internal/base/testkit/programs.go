@@ -15,8 +15,8 @@ import (
 	"testing"
 )
 
-// EarlierCommits wrote the stored data that this program must open, at cluster versions 1 to 6.
-var EarlierCommits = []string{"54a231f", "82e4e8d6", "7329fbd1", "0b853633", "57eaad95", "5206ee07"}
+// EarlierCommits wrote the stored data that this program must open, at cluster versions 1 to 7.
+var EarlierCommits = []string{"54a231f", "82e4e8d6", "7329fbd1", "0b853633", "57eaad95", "5206ee07", "043d5399"}
 
 // programDir holds what Program has built.
 var programDir string

@@ -351,8 +351,8 @@ func TestEveryDamageIsRefusedAndCanBeMended(t *testing.T) {
 	r.must(r.CopyIn(r.ctx, "u", &tern.Copy{Place: sound}, tern.RestoreOptions{}))
 	r.same("u", want)
 
-	p.files["manifest"] = bytes.Replace(p.files["manifest"], []byte("backup 2"), []byte("backup 3"), 1)
-	if err := r.CopyIn(r.ctx, "v", &tern.Copy{Place: p}, tern.RestoreOptions{}); !strings.Contains(fmt.Sprint(err), "format 3") {
+	p.files["manifest"] = bytes.Replace(p.files["manifest"], []byte("backup 3"), []byte("backup 4"), 1)
+	if err := r.CopyIn(r.ctx, "v", &tern.Copy{Place: p}, tern.RestoreOptions{}); !strings.Contains(fmt.Sprint(err), "format 4") {
 		t.Errorf("another format: %v", err)
 	}
 	r.backUp("t", "c")

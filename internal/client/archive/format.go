@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// format is written. Format 1 is read too: its programs would pass over manifest.Offsets.
-	format       = 2
+	// format is written. Earlier ones are read too: their programs would pass over fields of the manifest.
+	format       = 3
 	manifestName = "manifest"
 	// A piece is one answer of a server, unless a long row takes it past maxPieceBytes.
 	maxPieceBytes = 2 * wire.BackupReadBytes

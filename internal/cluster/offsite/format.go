@@ -155,8 +155,8 @@ func (p *Pack) Add(stored []byte) RowRef {
 
 const (
 	// magic begins every object but files and rows, which have versions and checksums of their own. Its last byte is the version.
-	magic = "TOS\x02"
-	// firstMagic begins the same bodies. Its programs would misread the rows and tables of cluster version 7.
+	magic = "TOS\x03"
+	// firstMagic and those after it begin the same bodies. Their programs would misread the rows, tables and logs of later cluster versions.
 	firstMagic = "TOS\x01"
 	// maxBodyBytes bounds what an object may take once it is decompressed.
 	maxBodyBytes = 1 << 30
@@ -214,7 +214,7 @@ func unseal(object []byte) ([]byte, error) {
 	if end < len(magic) || checksum(object[:end]) != binary.LittleEndian.Uint32(object[end:]) {
 		return nil, errs.New(errs.Corrupt, "its checksum is wrong")
 	}
-	if head := string(object[:len(magic)]); head != magic && head != firstMagic {
+	if head := string(object[:len(magic)]); head < firstMagic || head > magic {
 		return nil, errs.New(errs.Corrupt, "it has a format that this program does not know: run the version that wrote it")
 	}
 	body, err := decompressor.DecodeAll(object[len(magic):end], nil)

@@ -22,10 +22,12 @@ import (
 func between(start, end string) keys.Range { return keys.Range{Start: []byte(start), End: []byte(end)} }
 
 func goldenOpens[T Point | Part](t *testing.T, name string, want *T) {
-	stored := testkit.Golden(t, "testdata/"+name+"-2", Encode(want))
+	stored := testkit.Golden(t, "testdata/"+name+"-3", Encode(want))
 	ofVersion6, err := os.ReadFile("testdata/" + name)
 	testkit.Check(t, err)
-	for _, object := range [][]byte{stored, ofVersion6} {
+	ofVersion7, err := os.ReadFile("testdata/" + name + "-2")
+	testkit.Check(t, err)
+	for _, object := range [][]byte{stored, ofVersion6, ofVersion7} {
 		if got, err := Decode[T](object); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("the golden %s of format %d is %+v, and not %+v: %v", name, object[len(magic)-1], got, want, err)
 		}

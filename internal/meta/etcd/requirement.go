@@ -25,7 +25,7 @@ const (
 	// CallerHeader is in every call of this client.
 	CallerHeader = "tern-caller"
 	// CallerVersion is its value, and is registry.Latest.
-	CallerVersion = "7"
+	CallerVersion = "8"
 )
 
 // Require implements kv.Requiring.

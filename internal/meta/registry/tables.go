@@ -37,7 +37,7 @@ type Table struct {
 	Altering bool `json:",omitzero"`
 	// History is empty unless the table has a stream.
 	History schema.History `json:",omitzero"`
-	// BeganEmpty says that it was made by cluster version 7 or later, and from no copy. So each of its drops of rows has had a Drop.
+	// BeganEmpty says that it was made by cluster version 8 or later, and from no copy. So each of its drops of rows has had a Drop.
 	BeganEmpty bool `json:",omitzero"`
 	// Origin is the name of the table that its rows first came from, by any number of backups and restores. It is empty if they came from none.
 	Origin string `json:",omitzero"`

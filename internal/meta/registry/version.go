@@ -17,7 +17,7 @@ const (
 	// FirstVersion is the earliest. Its stored data opens, as does that of every later version.
 	FirstVersion Version = 1
 	// Latest is this program's.
-	Latest Version = 7
+	Latest Version = 8
 )
 
 // WithLatestVersion raises the version in a value of keyspace.ClusterKey. A damaged one stays as it is.

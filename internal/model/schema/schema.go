@@ -37,11 +37,11 @@ type Table struct {
 	TierAfter time.Duration `cbor:",omitempty" json:",omitempty"`
 	// MaxBytes, unless it is zero, is the size at which the table takes no more cells. It is from cluster version 4 on.
 	MaxBytes int64 `cbor:",omitempty" json:",omitempty"`
-	// MaxFuture, unless it is zero, is how far ahead a new cell may be stamped. It is from cluster version 7 on.
+	// MaxFuture, unless it is zero, is how far ahead a new cell may be stamped. It is from cluster version 8 on.
 	MaxFuture time.Duration `cbor:",omitempty" json:",omitempty"`
-	// Stream, unless it is zero, is the change stream for which the table's writes are logged. It is from cluster version 7 on. No copy has it.
+	// Stream, unless it is zero, is the change stream for which the table's writes are logged. It is from cluster version 8 on. No copy has it.
 	Stream ids.Stream `cbor:",omitempty" json:",omitempty"`
-	// ReadOnly refuses all writes and drops of rows. It is from cluster version 7 on. No copy has it.
+	// ReadOnly refuses all writes and drops of rows. It is from cluster version 8 on. No copy has it.
 	ReadOnly bool `cbor:",omitempty" json:",omitempty"`
 	// Replica is nil unless the table follows one of another cluster. The same holds for it.
 	Replica *Replica `cbor:",omitempty" json:",omitempty"`

@@ -122,9 +122,9 @@ func (f *Folder) NoteFounding(cluster string) error {
 	return f.relabel(label, false)
 }
 
-// Upgrade makes earlier programs refuse the folder. It must come before any other change to it.
+// Upgrade makes earlier programs refuse the folder. It must come before any other change to it. An owner's own folder stays its own.
 func (f *Folder) Upgrade() error {
-	if err := f.relabel(f.label, false); err != nil {
+	if err := f.relabel(f.label, f.IsOwn()); err != nil {
 		return fmt.Errorf("upgrading %s: %w", f.LabelPath(), err)
 	}
 	return nil

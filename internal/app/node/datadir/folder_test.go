@@ -79,7 +79,7 @@ func TestDamagedLabelIsReplacedNotBelieved(t *testing.T) {
 var goldenLabel = Label{Owner: "store store-1", Cluster: "7HQ2", Revision: 412}
 
 func TestGoldenLabel(t *testing.T) {
-	data := testkit.Golden(t, "testdata/LABEL-3", goldenLabel.encode())
+	data := testkit.Golden(t, "testdata/LABEL-4", goldenLabel.encode())
 	if got, err := decodeLabel(data); err != nil || got != goldenLabel {
 		t.Errorf("read %+v, %v; want %+v", got, err, goldenLabel)
 	}
@@ -94,6 +94,10 @@ func TestALabelOfFormat1StaysUntilTheFolderIsUpgraded(t *testing.T) {
 
 func TestALabelOfFormat2StaysUntilTheFolderIsUpgraded(t *testing.T) {
 	upgradeLabel(t, "testdata/LABEL-2")
+}
+
+func TestALabelOfFormat3StaysUntilTheFolderIsUpgraded(t *testing.T) {
+	upgradeLabel(t, "testdata/LABEL-3")
 }
 
 func upgradeLabel(t *testing.T, golden string) {

@@ -13,7 +13,7 @@ import (
 const (
 	labelName = "LABEL"
 	// labelFormat has the same fields as the earlier ones. Their programs refuse it, and so cannot misread what this one has stored.
-	labelFormat = 3
+	labelFormat = 4
 )
 
 // Label says whose a folder is.

@@ -41,6 +41,27 @@ func TestAFolderIsItsOwnersOwnUntilItIsCopiedOrOnAnotherDevice(t *testing.T) {
 	}
 }
 
+// B1133.
+func TestBugAnUpgradeChangesNeitherAnOwnFolderNorACopy(t *testing.T) {
+	for _, own := range []bool{true, false} {
+		f := claim(t, t.TempDir(), "master a")
+		if birth(f.Path) == "" {
+			t.Skip("this file system keeps no times of birth")
+		}
+		f.serial = "volume-1"
+		testkit.Check(t, f.Remember("cluster", timeline.Position{Timeline: 1, Revision: 1}))
+		if f.label.Earlier = true; !own {
+			f.serial = "volume-2"
+		}
+		testkit.Check(t, f.Upgrade())
+		f.Release()
+		again := claim(t, f.Path, "master a")
+		again.serial = f.serial
+		testkit.Equal(t, "whether the folder is its owner's own", again.IsOwn(), own)
+		again.Release()
+	}
+}
+
 func TestTheSerialsOfADeviceAreThoseOfItsDisks(t *testing.T) {
 	sys := t.TempDir()
 	for name, text := range map[string]string{

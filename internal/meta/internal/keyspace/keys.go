@@ -99,7 +99,7 @@ const (
 
 	// A key here, held by the server's lease, says that it is running.
 	ServersPrefix = Root + "servers/"
-	// Versions 4 to 6 kept keys here, under the same lease.
+	// Versions 4 to 7 kept keys here, under the same lease.
 	UnsteadyPrefix = Root + "unsteady/"
 	// A key here says what has become of an incarnation.
 	IncarnationsPrefix = Root + "incarnations/"
