@@ -66,7 +66,8 @@ func (s *dataServer) ReadRows(req *bigtablepb.ReadRowsRequest, stream bigtablepb
 	w := s.pool.Writer(stream.SendMsg, maxRowBytesFor(ctx))
 	defer s.pool.PutWriter(w)
 	w.Charge(charge.Of(ctx))
-	if needsRepeatedKey(ctx) {
+	// That client resumes after the key that begins a row's last response. Others refuse a key within a cell, Python's classic one before 2.46 too.
+	if isPythonsDataClient(ctx) {
 		w.RepeatKey()
 	}
 	if q.Filter != nil && featuresOf(ctx).LastScannedRowResponses {
@@ -133,9 +134,7 @@ func isGooglesGoClient(ctx context.Context) bool {
 	return strings.Contains(h.UserAgent, "grpc-go/") && h.ResourcePrefix != ""
 }
 
-// needsRepeatedKey reports whether the caller is Google's Python data client, which resumes after the key that begins
-// a row's last response. Other clients refuse a key within a cell, Python's classic one before 2.46 too.
-func needsRepeatedKey(ctx context.Context) bool {
+func isPythonsDataClient(ctx context.Context) bool {
 	h := admission.HeaderOf(ctx)
 	return strings.Contains(h.UserAgent, "grpc-python") && strings.Contains(h.Library, "-data")
 }
@@ -248,7 +247,7 @@ func (s *dataServer) CheckAndMutateRow(
 		return nil, err
 	}
 	then, otherwise, err := translate.ToBranches(req)
-	if err != nil {
+	if err = cmp.Or(err, checkConditionalOnce(ctx, req)); err != nil {
 		return nil, err
 	}
 	ctx, cancel, err := admission.WriteContext(ctx, false)

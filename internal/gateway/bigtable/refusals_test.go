@@ -262,7 +262,14 @@ func TestOnlyChangesThatNoStockClientRepeatsAreAborted(t *testing.T) {
 			wantCode(t, call, err, want)
 			testkit.Equal(t, call+" says that it was not applied", notApplied(err), true)
 		}
-		wantCode(t, call+" with an unknown outcome", translate.StatusOfCall(call, errs.New(errs.Unknown, "lost")).Err(), codes.Unavailable)
+		for err, want := range map[error]codes.Code{
+			errs.New(errs.Unknown, "lost"): codes.Unavailable, errs.New(errs.Unknown, "%w", context.DeadlineExceeded): codes.DeadlineExceeded,
+		} {
+			if !retried.MatchString(call) { // B1112.
+				want = codes.Unknown
+			}
+			wantCode(t, call+" with an unknown outcome", translate.StatusOfCall(call, err).Err(), want)
+		}
 	}
 }
 

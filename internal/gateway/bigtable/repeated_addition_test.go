@@ -184,3 +184,38 @@ func TestAnAdditionThatWasOnlyRefusedIsRetriedWithoutANumber(t *testing.T) {
 	wantCode(t, "the third attempt", try(direct, time.Minute), codes.Unknown)
 	testkit.Equal(t, "the sum", sumOf(t, direct, "a"), 1)
 }
+
+// B1113.
+func TestBugAGeneratedClientAddsNothingThatItWouldRepeat(t *testing.T) {
+	u := serveOver(t, rpc.TCP{}, clustertest.Start(t, clustertest.Options{}).Seeds())
+	createAggregates(t, u)
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "x-goog-api-client", "gl-python/3.11.7 grpc/1.76.0 gax/2.28.1 gapic/2.52.0")
+	for family, want := range map[string]codes.Code{"sum": codes.FailedPrecondition, "max": codes.OK} {
+		method, req := request(t, "MutateRow", "table_name:T "+addOne("a", family))
+		wantCode(t, "an addition to a "+family, u.conn.Invoke(ctx, method, req, new(pb.MutateRowResponse)), want)
+	}
+	got, _ := codesOf(ctx, t, u, "entries{"+addOne("a", "sum")+"}")
+	testkit.Equal(t, "the same in MutateRows", got, "[OK]")
+	testkit.Equal(t, "the sum", sumOf(t, u, "a"), 1)
+}
+
+// B1112.
+func TestBugAConditionalWriteThatItsClientWouldRepeatIsRefused(t *testing.T) {
+	u := serveOver(t, rpc.TCP{}, clustertest.Start(t, clustertest.Options{}).Seeds())
+	createAggregates(t, u)
+	for i, c := range []struct {
+		ctx       context.Context
+		timestamp int
+		want      codes.Code
+	}{
+		{olderGoClient(t, false), 1000, codes.FailedPrecondition},
+		{olderGoClient(t, false), -1, codes.OK},
+		{olderGoClient(t, true), 1000, codes.OK},
+		{t.Context(), 1000, codes.OK},
+	} {
+		row := fmt.Sprint("case-", i)
+		method, req := request(t, "CheckAndMutateRow", fmt.Sprintf(`table_name:T row_key:%q false_mutations{set_cell{family_name:"f" timestamp_micros:%d}}`, row, c.timestamp))
+		wantCode(t, row, u.conn.Invoke(c.ctx, method, req, new(pb.CheckAndMutateRowResponse)), c.want)
+		testkit.Equal(t, "whether "+row+" is written", len(must(u.data.Open("t").ReadRow(t.Context(), row))(t)) > 0, c.want == codes.OK)
+	}
+}

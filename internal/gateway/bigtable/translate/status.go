@@ -61,7 +61,7 @@ func StatusOf(err error) *status.Status {
 	return status.FromProto(s)
 }
 
-// unrepeatedCalls are the changes that stock clients leave it to the program to repeat.
+// unrepeatedCalls are the changes that are not safe to repeat, and that today's stock clients leave it to the program to repeat.
 var unrepeatedCalls = []string{
 	"CheckAndMutateRow", "ReadModifyWriteRow",
 	"CreateTable", "UpdateTable", "DeleteTable", "ModifyColumnFamilies", "DropRowRange",
@@ -69,15 +69,17 @@ var unrepeatedCalls = []string{
 }
 
 // StatusOfCall is StatusOf for the error that ends a call. A refusal of one of unrepeatedCalls is ABORTED,
-// so that a program can tell by the code alone that a repeat is safe.
+// so that a program can tell by the code alone that a repeat is safe. Its unknown outcome is UNKNOWN, which no retry policy lists.
 func StatusOfCall(method string, err error) *status.Status {
 	s := StatusOf(err)
-	if s.Code() != codes.Unavailable || !IsRefusal(err) || !slices.Contains(unrepeatedCalls, method) {
+	if s.Code() != codes.Unavailable && s.Code() != codes.DeadlineExceeded || !slices.Contains(unrepeatedCalls, method) {
 		return s
 	}
-	aborted := s.Proto()
-	aborted.Code = int32(codes.Aborted)
-	return status.FromProto(aborted)
+	other := s.Proto()
+	if other.Code = int32(codes.Unknown); IsRefusal(err) {
+		other.Code = int32(codes.Aborted)
+	}
+	return status.FromProto(other)
 }
 
 // IsRefusal reports whether an error says that nothing was applied.
