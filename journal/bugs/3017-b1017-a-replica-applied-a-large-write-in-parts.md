@@ -21,3 +21,18 @@ A follower's request with a single entry may have any number of mutations. The l
 ## Cost
 
 None.
+
+## The rest: copies of such a row
+
+A backup that had already begun, an off-site point, and a replica of the replica could each take half of the row.
+
+| option | |
+| --- | --- |
+| Write the row at once. | No frame or log record can hold it. |
+| Leave the table out of the point. | A site that is founded from that point would lack a table that earlier points had. |
+| Give the point the table as the last point had it. | It is the cure for B513 too, and a redesign of points. |
+| Give the copy up (chosen). | The table's record has the last version at which it was partial. A backup or a round that began before that fails, and says why. |
+
+So if a follower dies within such a window, all points of that site wait until it is back or the table is promoted. A follower now refuses a source that is itself a replica, which no page had offered.
+
+`sim.TestBugNoBackupAndNoPointHasARowThatIsWrittenInParts` shows that both copies succeeded during the gap, and now fail. It does not catch the half itself, since the follower sends both parts in one call. `TestBugAReplicaCannotBeFollowed` has the third case.

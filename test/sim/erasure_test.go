@@ -191,6 +191,7 @@ func TestTheRecordNamesWhatMayStillHoldDroppedRows(t *testing.T) {
 		ctx := f.within(time.Hour)
 		f.must(f.admin.EnableStream(ctx, fleetTable, wire.MinKeep))
 		f.must(f.admin.CreateTable(ctx, tern.Schema{Name: "fleet-dead-letters", Families: []tern.Family{{Name: "message"}}}))
+		f.must(f.admin.CreateTable(ctx, tern.Schema{Name: "other", Families: []tern.Family{{Name: "r"}}}))
 		f.must(f.admin.CreateTable(ctx, tern.Schema{Name: "other-dead-letters", Families: []tern.Family{{Name: "message"}}}))
 		url := f.startCopy(tern.OffsiteSettings{Every: 10 * time.Second, History: time.Minute})
 		f.syncCopy()
@@ -231,6 +232,24 @@ func TestTheRecordNamesWhatMayStillHoldDroppedRows(t *testing.T) {
 		}
 		f.must(f.admin.Compact(ctx, "other-dead-letters")) // The stream's pieces were logged too.
 		f.awaitGone(d)
+	})
+}
+
+// B1252, B1253.
+func TestBugTheRecordNamesFoldersThatWereLeftAndLettersOfAnyName(t *testing.T) {
+	s := calm()
+	s.bucket = world.NewBucket()
+	onFleet(t, s, 20, nil, func(f *fleet) {
+		ctx := f.within(time.Hour)
+		f.must(f.admin.CreateTable(ctx, tern.Schema{Name: "second-mapping-dead-letters", Families: []tern.Family{{Name: "message"}}}))
+		left := f.startCopy(onRequest)
+		f.syncCopy()
+		f.dropDevice(7)
+		f.must(f.admin.StopOffsite(ctx))
+		moved, err := f.admin.StartOffsite(ctx, farURL+"ther", onRequest)
+		f.must(err)
+		r := f.lastRecord()
+		testkit.Equal(t, "the holders", fmt.Sprint(r.OffsiteCopies, r.DeadLetters), fmt.Sprint([]string{moved.URL, left}, []string{"second-mapping-dead-letters"}))
 	})
 }
 

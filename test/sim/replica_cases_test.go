@@ -432,3 +432,35 @@ func TestAnOffsiteCopyHasAReplicaOnceItIsSeededAndAsAnOrdinaryTable(t *testing.T
 		}
 	})
 }
+
+// B1251. Each restart puts the stamps 20 s further ahead. The follower is killed ever later, and what it has stored is what a promotion would print.
+func TestBugAReplicaIsCompleteUntilNoTimeAfterAWriteThatItLacks(t *testing.T) {
+	withPair(t, func(p *pair, f *followerProcess) {
+		f.start()
+		p.settle()
+		f.kill()
+		for range 4 {
+			p.source.restartEtcd(nil)
+			p.consistency(p.source, "")
+		}
+		p.apply("a0", putAt("all", 1))
+		acknowledged, lacked := time.Now().UnixMicro(), 0
+		time.Sleep(10 * time.Second)
+		for range 20 {
+			f.killAt("advance-replica", 2)
+			row, err := p.rowAt(p.second, "a0")
+			p.second.must(err)
+			if row != "" {
+				break
+			}
+			lacked++
+			record, err := p.second.registry.Replica(p.second.within(serviceLimit), mirrored)
+			if p.second.must(err); record.Progress.AsOf > acknowledged {
+				t.Errorf("the replica is said to be complete for %d us after a write that it lacks", record.Progress.AsOf-acknowledged)
+			}
+		}
+		if lacked == 0 {
+			t.Error("the first window had the write")
+		}
+	})
+}

@@ -3,15 +3,21 @@ package sim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/client"
+	follow "github.com/terntables/tern/internal/client/replica"
+	"github.com/terntables/tern/internal/cluster/offsite"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/test/sim/world"
 )
 
 // This file has the two cases in which a follower cannot take a row from one state of its source's straight to a later one.
@@ -145,11 +151,8 @@ func TestBugCellsThatAreCopiedAgainPushNoVersionOut(t *testing.T) {
 // B1017. The source takes the totals in one write. With a delete for each they are too many bytes for one, since the key counts in each.
 func TestBugNobodyReadsARowThatIsWrittenInParts(t *testing.T) {
 	withPair(t, func(p *pair, f *followerProcess) {
-		ctx, key := p.source.within(serviceLimit), bytes.Repeat([]byte("k"), cell.MaxRowKeyBytes)
-		var totals []tern.Mutation
-		for i := range cell.MaxRowBytes / len(key) * 6 / 10 {
-			totals = append(totals, tern.Add("sum", fmt.Append(nil, i), 0, 1))
-		}
+		ctx := p.source.within(serviceLimit)
+		key, totals := writeInTwoParts()
 		f.start()
 		p.settle()
 		p.apply(string(key), totals...)
@@ -164,5 +167,108 @@ func TestBugNobodyReadsARowThatIsWrittenInParts(t *testing.T) {
 		}
 		f.kill()()
 		p.settle()
+	})
+}
+
+// writeInTwoParts returns a write that a source takes at once, and its replica does not.
+func writeInTwoParts() (key []byte, totals []tern.Mutation) {
+	key = bytes.Repeat([]byte("k"), cell.MaxRowKeyBytes)
+	for i := range cell.MaxRowBytes / len(key) * 6 / 10 {
+		totals = append(totals, tern.Add("sum", fmt.Append(nil, i), 0, 1))
+	}
+	return key, totals
+}
+
+// holdFirst runs work, and returns when that has led to a call of a method. The call stands still until finish, which returns work's error.
+func (tr *trial) holdFirst(method string, work func() error) (finish func() error) {
+	held, released, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	release := sync.OnceFunc(func() { close(released) })
+	var taken atomic.Bool
+	stop := tr.Intercept(func(s world.Step) world.Fate {
+		if s.What == method && s.Begins && !taken.Swap(true) {
+			close(held)
+			<-released
+		}
+		return world.Proceed
+	})
+	tr.t.Cleanup(release)
+	go func() { ended <- work() }()
+	<-held
+	return func() error {
+		stop()
+		release()
+		return <-ended
+	}
+}
+
+// B1017.
+func TestBugNoBackupAndNoPointHasARowThatIsWrittenInParts(t *testing.T) {
+	withPair(t, func(p *pair, f *followerProcess) {
+		p.second.startCopy(onRequest)
+		f.start()
+		p.settle()
+		f.kill()
+		key, totals := writeInTwoParts()
+		p.apply(string(key), totals...)
+		time.Sleep(10 * time.Second) // The next follower need not stand by.
+		backUp := func() error {
+			_, err := p.second.admin.CreateBackup(p.second.within(serviceLimit), "saved", mirrored, time.Time{})
+			return err
+		}
+		finish := p.second.holdFirst("control.do", backUp)
+		f.killAt("write", 1)
+		if err := finish(); !strings.Contains(fmt.Sprint(err), "in parts") {
+			t.Errorf("a backup that began before the gap gave %v", err)
+		}
+		_, err := p.second.admin.SyncOffsite(p.second.within(serviceLimit))
+		if status := fmt.Sprint(p.second.offsiteStatus()); err == nil || !strings.Contains(status, "in parts") {
+			t.Errorf("a point during the gap gave %v, and the status is %s", err, status)
+		}
+		f.start()
+		p.settle()
+		p.second.must(backUp())
+		p.second.syncCopy()
+	})
+}
+
+// B1250. The round begins before the replica exists, and hears of its tablets before its first copy has ended.
+func TestBugAPointLeavesOutAReplicaThatWasSeededDuringItsRound(t *testing.T) {
+	withPair(t, func(p *pair, f *followerProcess) {
+		all := &sites{trial: p.second, others: []*trial{p.source}}
+		defer all.destroyAll()
+		all.url = p.second.startCopy(onRequest)
+		p.apply("a0", putAt("all", 1))
+		p.apply("c0", putAt("all", 1))
+		finish := p.second.holdFirst("control.ship", func() error {
+			_, err := p.second.admin.SyncOffsite(p.second.within(repairLimit))
+			return err
+		})
+		f.killAt("write", 1)
+		time.Sleep(10 * time.Second)
+		f.start()
+		p.settle()
+		p.second.must(finish())
+		site := all.restore(p.second.bucket, offsite.Choice{URL: all.url})
+		for _, key := range []string{"a0", "c0"} {
+			if row, err := p.rowAt(site, key); !errors.Is(err, tern.ErrNotFound) && row != `all:@1000="1" ` {
+				t.Errorf("the point has row %s as {%s}, %v", key, row, err)
+			}
+		}
+	}, []byte("b"))
+}
+
+// B1017.
+func TestBugAReplicaCannotBeFollowed(t *testing.T) {
+	withPair(t, func(p *pair, f *followerProcess) {
+		f.start()
+		p.settle()
+		p.second.must(p.second.admin.EnableStream(p.second.within(serviceLimit), mirrored, day))
+		f.kill()
+		p.source.must(p.source.admin.DropTable(p.source.within(serviceLimit), mirrored))
+		back := (&pair{source: p.second, second: p.source, followers: p.followers}).newFollower(follow.Config{})
+		back.start()
+		if err := back.result(); !strings.Contains(fmt.Sprint(err), "is itself a replica") {
+			t.Errorf("a follower of the replica ended with %v", err)
+		}
 	})
 }

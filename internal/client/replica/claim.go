@@ -54,10 +54,8 @@ func (t *turn) claim(ctx context.Context, had *wire.ReplicaState) (*wire.Replica
 
 // prepare completes the request that makes a replica.
 func (t *turn) prepare(ctx context.Context, had *wire.ReplicaState, request *wire.ClaimReplicaRequest) error {
-	source, err := t.Source.Describe(ctx, t.Table)
-	if err == nil && source.Access().Seeding {
-		err = hopeless{source.Access().CheckRead()}
-	} else if err == nil { // A report of no stream only shows that this may follow.
+	source, err := t.describeSource(ctx)
+	if err == nil { // A report of no stream only shows that this may follow.
 		_, err = client.AskLeader(ctx, t.Source, wire.ReportReplica, &wire.ReplicaReport{Name: t.Table, Cluster: t.cluster})
 	}
 	if err != nil {

@@ -58,10 +58,19 @@ type goal struct {
 	number  uint64         // Of the progress that was stored before any of this was asked for.
 }
 
+// describeSource refuses a replica, whose stream has the states that its gaps hide from readers.
+func (t *turn) describeSource(ctx context.Context) (*schema.Table, error) {
+	table, err := t.Source.Describe(ctx, t.Table)
+	if err == nil && table.Replica != nil {
+		return nil, giveUp("its table %s is itself a replica: follow the table that it follows", t.Table)
+	}
+	return table, err
+}
+
 func (t *turn) newGoal(ctx context.Context) (_ *goal, err error) {
 	g := &goal{number: t.stored.Load().Number}
 	for {
-		table, err := t.Source.Describe(ctx, t.Table)
+		table, err := t.describeSource(ctx)
 		if err != nil {
 			return nil, atSource(err)
 		}

@@ -148,8 +148,8 @@ func (t *turn) apply(ctx context.Context, w *window) error {
 	case at.Rewind != 0 || w.view.Version > at.Known || t.replica.Gaps.Expired:
 	case w.through == w.view.Watermark:
 		at.Whole, at.AsOf = w.through, w.view.AsOf
-	default: // Nobody knows any more how far ahead these stamps were.
-		at.Whole, at.AsOf = w.through, min(max(at.AsOf, int64(w.through-stream.Headroom)), w.view.AsOf)
+	default: // Nobody knows any more how far ahead of the time these stamps were.
+		at.Whole = w.through
 	}
 	at.After, at.Through, at.Dropped, t.applied = w.through, 0, false, t.applied || err == nil
 	return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -48,14 +47,11 @@ func (e *Eraser) ListDrops(ctx context.Context, request *wire.ListDropsRequest) 
 	if err != nil {
 		return nil, errs.New(errs.Busy, "%w", err)
 	}
-	url, since, err := e.Offsite.Oldest(ctx)
+	folders, err := e.Offsite.Holders(ctx)
 	if err != nil {
 		return nil, errs.New(errs.Busy, "%w", err)
 	}
-	reply.Holders = slices.Concat(copiesOf(request.Name, all), streams, lettersOf(request.Name, all, access.CallerOf(ctx)))
-	if url != "" {
-		reply.Holders = append(reply.Holders, wire.Holder{Kind: wire.InOffsite, Name: url, Since: since})
-	}
+	reply.Holders = slices.Concat(copiesOf(request.Name, all), streams, lettersOf(request.Name, all, access.CallerOf(ctx)), folders)
 	return reply, nil
 }
 
@@ -112,23 +108,28 @@ func kinOf(name string, all []registry.Table) map[string]bool {
 	return kin
 }
 
-// stampLead is the most that a change's stamp is ahead of the time.
-const stampLead = 30 * time.Second
+// roundSlack is for the changes between the last round and the adding of a generation, which that takes too.
+const roundSlack = 30 * time.Second
 
 func (e *Eraser) streamsOf(ctx context.Context, name string) ([]wire.Holder, error) {
 	s, err := e.Registry.Stream(ctx, name)
 	if err != nil || len(s.Generations) == 0 {
 		return nil, err
 	}
-	return []wire.Holder{{Kind: wire.InStream, Name: name, Since: int64(s.Generations[0].From) - stampLead.Microseconds(), Stream: s.ID}}, nil
+	since := min(int64(s.Generations[0].From), s.Generations[0].Added) - roundSlack.Microseconds()
+	return []wire.Holder{{Kind: wire.InStream, Name: name, Since: since, Stream: s.ID}}, nil
 }
 
 // lettersOf returns the table's own table of dead letters.
-// Nothing records where a bridge has been told to put them instead, so any other that looks like one counts.
+// Nothing records where a bridge has been told to put them instead, so any other that looks like one counts, unless it is another table's own.
 func lettersOf(name string, all []registry.Table, caller access.Caller) (letters []wire.Holder) {
+	spokenFor := map[string]bool{}
+	for _, t := range all {
+		spokenFor[t.Name+schema.LettersSuffix] = true
+	}
 	for _, t := range all {
 		looksSo := len(t.Families) == 1 && t.Families[0].Name == schema.LetterFamily && !t.IsBackup() && t.Name != name
-		if t.Name == name+schema.LettersSuffix || looksSo && !strings.HasSuffix(t.Name, schema.LettersSuffix) && caller.May(access.Any, t.Name) {
+		if t.Name == name+schema.LettersSuffix || looksSo && !spokenFor[t.Name] && caller.May(access.Any, t.Name) {
 			letters = append(letters, wire.Holder{Kind: wire.InDeadLetters, Name: t.Name})
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"math"
 	mathrand "math/rand/v2"
 	"strings"
+	"slices"
 	"sync"
 	"time"
 
@@ -217,6 +218,9 @@ func (m *Manager) StartCopy(ctx context.Context, request *wire.StartOffsiteReque
 	m.startLoops()
 	defer m.roundDue.Raise()
 	after, err := m.changeRecord(ctx, func(o *registry.Offsite) error {
+		if o.URL != "" && o.URL != folder.URL && !slices.Contains(o.Left, o.URL) {
+			o.Left = append(o.Left, o.URL)
+		}
 		if _, foreign := firstForeign(*o, recent); foreign || o.URL != folder.URL {
 			o.URL, o.Generation, o.Last = folder.URL, mathrand.Uint64(), registry.LastPoint{}
 			o.Number = max(o.Number, newest.Number) + 1

@@ -275,7 +275,8 @@ type round struct {
 	*Manager
 	record   registry.Offsite
 	id       uint64
-	answered notify.Signal // Raised when no call is left open.
+	answered notify.Signal        // Raised when no call is left open.
+	atStart  map[ids.Table]uint64 // The versions of the tables that were to be copied when the round began.
 
 	auditing
 	// Of the sources that parts have named, those that the point may name too, and the others.
@@ -337,11 +338,23 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 }
 
 // copiedTables returns the definitions that a point is to have. It has no change stream, and no replica that is half copied.
-func (r *round) copiedTables(ctx context.Context) ([]schema.Table, error) {
-	tables, err := r.Registry.TablesAt(ctx, registry.Ready)
-	tables = slices.DeleteFunc(tables, func(t schema.Table) bool { return t.IsHidden() || t.Access().Seeding })
-	for i := range tables {
-		tables[i] = tables[i].ForCopy()
+// It fails if a replica may have had half a row during the round.
+func (r *round) copiedTables(ctx context.Context) (tables []schema.Table, _ error) {
+	first := r.atStart == nil
+	if first {
+		r.atStart = map[ids.Table]uint64{}
+	}
+	records, err := r.Registry.Tables(ctx)
+	for _, t := range records {
+		if t.Stage != registry.Ready || t.IsHidden() || t.Access().Seeding {
+			continue
+		}
+		if first {
+			r.atStart[t.ID] = t.Version
+		}
+		if version, copied := r.atStart[t.ID]; copied || t.PartialAt == 0 { // Otherwise it has been seeded since, and is for the next point.
+			tables, err = append(tables, t.ForCopy()), cmp.Or(err, t.CheckWholeSince(version))
+		}
 	}
 	return tables, err
 }

@@ -98,14 +98,37 @@ func (m *Manager) Status(ctx context.Context, _ *rpc.None) (*wire.OffsiteStatus,
 	return s, nil
 }
 
-// Oldest returns the URL of the cluster's copy, if it has had one, and a time before which the copy holds nothing of what the tables were.
-// That is zero if the bucket does not say soon, or if a point is pinned.
-func (m *Manager) Oldest(ctx context.Context) (url string, micros int64, _ error) {
-	const timeout = 5 * time.Second
+// Holders returns the folders that may have the cluster's rows: that of its copy, those that it has left, and those that it has restored from.
+func (m *Manager) Holders(ctx context.Context) (holders []wire.Holder, _ error) {
 	record, err := m.readRecord(ctx)
-	if err != nil || record.URL == "" {
-		return "", 0, err
+	if err != nil {
+		return nil, err
 	}
+	sources, err := m.Registry.Sources(ctx)
+	if err != nil {
+		return nil, err
+	}
+	add := func(url string, since int64) {
+		if !slices.ContainsFunc(holders, func(h wire.Holder) bool { return h.Name == url }) {
+			holders = append(holders, wire.Holder{Kind: wire.InOffsite, Name: url, Since: since})
+		}
+	}
+	if record.URL != "" {
+		add(record.URL, m.oldest(ctx, record))
+	}
+	for _, url := range record.Left {
+		add(url, 0)
+	}
+	for _, source := range sources {
+		add(source.URL, 0)
+	}
+	return holders, nil
+}
+
+// oldest returns a time before which the cluster's copy holds nothing of what the tables were.
+// That is zero if the bucket does not say soon, or if a point is pinned.
+func (m *Manager) oldest(ctx context.Context, record registry.Offsite) (micros int64) {
+	const timeout = 5 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if folder, err := offsite.Open(m.Files, record.URL); err == nil {
@@ -115,7 +138,7 @@ func (m *Manager) Oldest(ctx context.Context) (url string, micros int64, _ error
 			micros = points[0].Ended - collectEvery(record.Settings).Microseconds() // Objects may outlast their points by a pass.
 		}
 	}
-	return record.URL, micros, nil
+	return micros
 }
 
 // AddTo adds notes to the cluster's status. They name no row key, since a monitor's token may read them.

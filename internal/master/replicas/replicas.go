@@ -100,12 +100,15 @@ func (m *Manager) change(ctx context.Context, name string, id ids.Table, f func(
 
 // store writes both records, and gives the table a new version that follows r.
 func (m *Manager) store(ctx context.Context, table *registry.Table, record *registry.Replica, r schema.Replica, offsets *schema.Offsets) (err error) {
-	before := table.Families
+	before, wasPartial := table.Families, table.Replica != nil && table.Replica.IsPartial()
 	if table.Table, err = table.Following(r); err != nil {
 		return err
 	}
 	table.Altering, record.Seeding, record.Mending = true, r.Seeding, table.Access().Mending
 	table.NoteFamilies(before)
+	if wasPartial || r.IsPartial() {
+		table.PartialAt = table.Version
+	}
 	*table, err = m.AsLeader.PutReplica(ctx, *record, offsets, *table, true)
 	return lead.Halfway(err)
 }

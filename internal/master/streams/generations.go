@@ -90,6 +90,7 @@ func (m *Manager) addGeneration(ctx context.Context, s registry.Stream, cuts [][
 		return s, err
 	}
 	defer m.rounds.storing.Release(1)
-	g := registry.Generation{Generation: stream.Generation{Table: table.ID, Name: table.Name, Cuts: cuts}, Began: m.Time.Record().Run}
+	g := registry.Generation{Generation: stream.Generation{Table: table.ID, Name: table.Name, Cuts: cuts}}
+	g.Began, g.Added = m.Time.Record().Run, m.Time.Now().UnixMicro()
 	return m.AsLeader.AddGeneration(ctx, s, g)
 }

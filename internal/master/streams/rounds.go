@@ -31,7 +31,7 @@ const (
 	// begun since the last, and lets the time catch up even with rounds that are hurried.
 	leastStep = stream.Stamp(roundEvery / 20 / time.Microsecond)
 	// headroom is how far the ceiling is put above a round, whenever half of that is used up. Stamps skip that much in a new timeline.
-	headroom = stream.Headroom
+	headroom = 20 * stream.BatchSpan
 )
 
 // rounds proves the watermark. Each round stores its stamp, THEN lists the logs, THEN reads the streams, and has each log published up to the stamp.

@@ -13,7 +13,9 @@ import (
 
 // Offsite is the record of the cluster's off-site copy.
 type Offsite struct {
-	URL      string // Of its folder. It is empty if no copy has been started.
+	URL string // Of its folder. It is empty if no copy has been started.
+	// Left has the URLs that it has had before. Nothing is deleted there.
+	Left     []string `json:",omitzero"`
 	Settings wire.OffsiteSettings
 	Stopped  bool `json:",omitzero"`
 	// Generation is random. When it changes, servers forget what they believe the folder to have.

@@ -35,6 +35,8 @@ type Stream struct {
 type Generation struct {
 	stream.Generation
 	Began int64
+	// Added is the cluster's time then, of which From can be far ahead.
+	Added int64 `json:",omitzero"`
 	// Completed is zero until the watermark has passed all its batches.
 	Completed int64 `json:",omitzero"`
 }

@@ -37,6 +37,8 @@ type Table struct {
 	Altering bool `json:",omitzero"`
 	// History is empty unless the table has a stream.
 	History schema.History `json:",omitzero"`
+	// PartialAt is the latest version at which it was a partial replica, or ceased to be one. A copy that began before it may have half a row.
+	PartialAt uint64 `json:",omitzero"`
 	// BeganEmpty says that it was made by cluster version 8 or later, and from no copy. So each of its drops of rows has had a Drop.
 	BeganEmpty bool `json:",omitzero"`
 	// Origin is the name of the table that its rows first came from, by any number of backups and restores. It is empty if they came from none.
@@ -199,4 +201,13 @@ func (t *Term) DeleteTable(ctx context.Context, table Table) error {
 // MirrorTables follows Tables.
 func (r *Registry) MirrorTables(ctx context.Context) (*Mirror[Table], error) {
 	return mirror[Table](ctx, r, keyspace.TablesPrefix)
+}
+
+// CheckWholeSince fails if a row may have been half written at any time since the table had a version.
+func (t *Table) CheckWholeSince(version uint64) error {
+	if t.PartialAt > version || t.Replica != nil && t.Replica.IsPartial() {
+		return errs.New(errs.Busy, "the replica %s was writing a row in parts, so a copy could have half of it: "+
+			"try again once 'tern follow' has finished that", t.Name)
+	}
+	return nil
 }

@@ -24,6 +24,9 @@ type Replica struct {
 	Settings Settings // The source's, likewise.
 }
 
+// IsPartial reports whether a row may have only a part of what its source wrote at once.
+func (r *Replica) IsPartial() bool { return r.Seeding || r.Gaps.Torn }
+
 // Gaps are the ways in which a replica's rows may be as its source's never were. While it has any nobody may read it, but it can be promoted.
 type Gaps struct {
 	Expired bool `cbor:",omitempty" json:",omitempty"` // It may have expired cells that a longer age limit has saved at the source.

@@ -19,9 +19,6 @@ type Stamp int64
 // all the others are less than this after it.
 const BatchSpan = Stamp(time.Second / time.Microsecond)
 
-// Headroom is how far stamps may skip ahead when the masters restart.
-const Headroom = 20 * BatchSpan
-
 // Mark places a log record in a stream. The zero Mark is that of a record which is in none.
 type Mark struct {
 	Stream ids.Stream
