@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/terntables/tern"
@@ -38,7 +37,7 @@ func importFiles(paths []string, progressFile string, dryRun bool, newImport fun
 		}, nil
 	}
 	job := transfer.Job{Table: first.Table, Resume: first.Resume}
-	job.ProgressFile = cmp.Or(progressFile, paths[0]+"."+filepath.Base(job.Table)+".files.progress")
+	job.ProgressFile = cmp.Or(progressFile, transfer.FilesProgress(paths[0], job.Table))
 	return func(ctx context.Context, c *tern.Client, out *output) error {
 		if err := job.Use(ctx, c); err != nil {
 			return err

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -15,9 +16,10 @@ import (
 type output struct {
 	w    *bufio.Writer
 	json bool
+	lost error // Why some value could not be encoded.
 }
 
-func (o *output) flush() error { return o.w.Flush() }
+func (o *output) flush() error { return cmp.Or(o.w.Flush(), o.lost) }
 
 func (o *output) printf(format string, args ...any) { _, _ = fmt.Fprintf(o.w, format, args...) }
 
@@ -29,7 +31,7 @@ func (o *output) either(value any, forPeople func()) {
 	}
 	encoder := json.NewEncoder(o.w)
 	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(value)
+	o.lost = cmp.Or(o.lost, encoder.Encode(value))
 }
 
 // done reports a change that has no result, unless it failed.

@@ -11,7 +11,7 @@ import (
 // integers of 64 bits, a number is kept as the nearest float and a rest: what that float lacks.
 const minWide, maxWide = 1 << 53, 1e21
 
-func isWide(x float64) bool { return math.Abs(x) >= minWide && math.Abs(x) < maxWide }
+func isWide(x float64) bool { return math.Abs(x) >= minWide && math.Abs(x) <= maxWide }
 
 // exact has enough bits for a sum of wide numbers.
 func exact(x float64) *big.Float { return new(big.Float).SetPrec(192).SetFloat64(x) }
@@ -74,7 +74,7 @@ func (b *Bucket) Mean() float64 {
 
 // MeanRest is to Mean as MinRest is to Min, to the nearest integer.
 func (b *Bucket) MeanRest() int64 {
-	if mean := b.Mean(); isWide(mean) && b.Min > -maxWide && b.Max < maxWide && finite(b.sum+b.sumRest) {
+	if mean := b.Mean(); isWide(mean) && b.Min >= -maxWide && b.Max <= maxWide && finite(b.sum+b.sumRest) {
 		return restOf(b.exactMean(), mean)
 	}
 	return 0

@@ -107,3 +107,10 @@ func TestBucketsAreBounded(t *testing.T) {
 		t.Errorf("one more: %v", err)
 	}
 }
+
+// B1121.
+func TestBugAnIntegerWhoseNearestFloatIsTheLimitKeepsItsRest(t *testing.T) {
+	if rest := (&Number{kind: decimal}).rest([]byte("-999999999999999999997"), -1e21); rest != 3 {
+		t.Errorf("the rest is %d", rest)
+	}
+}

@@ -115,7 +115,7 @@ func AppendNumber(out []byte, x float64, rest int64) []byte {
 	switch size := math.Abs(x); {
 	case size < 1<<53 && x == math.Trunc(x):
 		return strconv.AppendInt(out, int64(x), 10)
-	case size < 1e-6 || size >= 1e21:
+	case size < 1e-6 || size > 1e21 || size == 1e21 && rest == 0:
 		return strconv.AppendFloat(out, x, 'e', -1, 64)
 	case size >= 1<<53:
 		whole, _ := big.NewFloat(x).Int(nil)

@@ -73,3 +73,12 @@ func TestRangesOfTime(t *testing.T) {
 		}
 	}
 }
+
+// B1121.
+func TestBugAnIntegerJustBelowTheLimitIsWrittenInFull(t *testing.T) {
+	for rest, want := range map[int64]string{-3: "999999999999999999997", 0: "1e+21"} {
+		if got := string(AppendNumber(nil, 1e21, rest)); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}

@@ -120,8 +120,10 @@ func isAddress(text []byte) bool {
 type decimalMarks struct {
 	anywhere mark
 	byField  map[string]mark
-	// whole, unless it is nil, returns the marks of the whole file, or nil if it has a decimal comma or cannot be read.
-	whole func() *decimalMarks
+	// whole, unless it is nil, returns the marks of the whole file, or nil if it has a decimal comma.
+	whole func() (*decimalMarks, error)
+	// unread says why whole has failed. The lines that needed it have then been judged wrongly.
+	unread error
 }
 
 // fractionOf returns longFraction, noFraction or zero.
@@ -143,8 +145,8 @@ func (m *decimalMarks) fileSettles(field []byte) bool {
 	if m.whole == nil {
 		return false
 	}
-	file := m.whole()
-	if file == nil {
+	file, err := m.whole()
+	if m.unread = err; file == nil {
 		return false
 	}
 	column := file.byField[string(field)]

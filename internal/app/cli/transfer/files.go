@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
 // Files imports several files as if one after another, so that of two values for a cell and timestamp the later file's wins.
@@ -44,6 +46,7 @@ type Files struct {
 	listing  sync.Mutex // Is held to judge a file and add it to the list.
 	finished map[string]finishedFile
 	run      int
+	dropped  int // As in checkpoint.
 }
 
 // finishedFile is a line of the list. A later one for the same path replaces it.
@@ -54,11 +57,42 @@ type finishedFile struct {
 	Amiss    string `json:"amiss,omitempty"`
 	Job      string `json:"job,omitempty"` // With Amiss, which other flags may mend.
 	Written  extent `json:"written,omitzero"`
+	// Flags are those that gave its cells their meaning.
+	Flags map[string]string `json:"flags,omitempty"`
 	// These are the runs that wrote its first line and its last.
 	Began int `json:"began,omitzero"`
 	Ended int `json:"ended,omitzero"`
 	// Spare is set if it failed. A file that has never been finished has a line only for this, with a Size of -1.
 	Spare spare `json:"spare,omitzero"`
+}
+
+// checkFlags fails if the file's cells in the table are not what it says now. A flag may be added, since that only settles what was in doubt.
+func (f *finishedFile) checkFlags(now map[string]string, progressFile string) error {
+	for _, name := range slices.Sorted(maps.Keys(f.Flags)) {
+		if f.Written.First != nil && now[name] != f.Flags[name] {
+			return fmt.Errorf("an earlier run imported it with other flags (%s: %s), and those cells are still in the table: "+
+				"give the same, or drop them and delete %s to start afresh", name, f.Flags[name], progressFile)
+		}
+	}
+	return nil
+}
+
+// flags returns those that say what a text means, without the ones that were left open.
+func (im *Import) flags() map[string]string {
+	flags := map[string]string{
+		"--timestamp": fmt.Sprint(int64(im.Timestamp)), "mapping": "none",
+		"--time-unit": im.Times.Unit, "--date-order": im.Times.Order, "--decimal": im.Decimal,
+		"escapes": map[Escapes]string{Literal: "--literal", Escaped: "--escaped"}[im.Escapes],
+	}
+	if im.Times.Zone != nil {
+		flags["--time-zone"] = im.Times.Zone.String()
+	}
+	if r := im.Readings; r != nil {
+		flags["mapping"] = r.Mapping.String()
+		flags["case"] = map[mapping.Case]string{mapping.KeepCase: "--keep-case", mapping.LowerCase: "--lower-case"}[r.Mapping.Case()]
+	}
+	maps.DeleteFunc(flags, func(_, value string) bool { return value == "" })
+	return flags
 }
 
 // Progress returns what part of the files' bytes has been dealt with, and how many cells this run has read.
@@ -85,7 +119,7 @@ func (fl *Files) Run(ctx context.Context) error {
 	stoppedAt, traces := -1, make([]trace, len(paths))
 	for next, first := 0, 0; ; first++ {
 		for ; next < len(paths) && len(open) < filesAtOnce && stoppedAt < 0 && (next == 0 || first > 0); next++ {
-			open = append(open, fl.begin(ctx, paths[next], newTurn(slices.Clone(open), fl.run, traces[:next+1])))
+			open = append(open, fl.begin(ctx, paths[next], newTurn(slices.Clone(open), fl.run, fl.dropped, traces[:next+1])))
 		}
 		if len(open) == 0 {
 			break
@@ -169,8 +203,37 @@ func (fl *Files) progressOf(path string) string {
 	return fmt.Sprintf("%s.of-%x", fl.ProgressFile, hash[:8])
 }
 
+// FilesProgress returns the usual progress file of an import of several files.
+func FilesProgress(firstPath, table string) string {
+	return firstPath + "." + filepath.Base(table) + ".files.progress"
+}
+
+// otherProgress returns one that lies beside the files, if there is none at ProgressFile.
+func (fl *Files) otherProgress() string {
+	if _, err := os.Stat(fl.ProgressFile); err == nil {
+		return ""
+	}
+	folders := map[string]bool{}
+	for _, path := range fl.Paths {
+		folders[filepath.Dir(path)] = true
+	}
+	for _, folder := range slices.Sorted(maps.Keys(folders)) {
+		entries, _ := os.ReadDir(folder) // Its files fail in their turn.
+		for _, entry := range entries {
+			if strings.HasSuffix(entry.Name(), FilesProgress("", fl.Table)) {
+				return filepath.Join(folder, entry.Name())
+			}
+		}
+	}
+	return ""
+}
+
 // open reads the list, or begins it. The flags may differ from an earlier run's, since that may be how a file is mended.
 func (fl *Files) open(ctx context.Context) error {
+	if other := fl.otherProgress(); fl.Resume && other != "" {
+		return fmt.Errorf("there is no %s, which is named after the first file. An import that began with another has not finished: "+
+			"to go on with that, add --progress-file %s", fl.ProgressFile, other)
+	}
 	earlier, err := fl.load(ctx, checkpoint{Job: "import of files to " + fl.Table})
 	if err != nil {
 		return err
@@ -192,9 +255,14 @@ func (fl *Files) open(ctx context.Context) error {
 	}
 	fl.run = earlier.Run + 1
 	earlier.Bytes, earlier.Run = int64(len(lines)), fl.run
+	marked := earlier.Drops
 	if err := (&Import{Job: fl.Job, Force: fl.Force}).checkDrops(ctx, &earlier); err != nil {
 		return err
 	}
+	if !earlier.Drops.Spares(marked) {
+		earlier.Dropped = fl.run
+	}
+	fl.dropped = earlier.Dropped
 	if !fl.Resume {
 		for _, path := range fl.Paths {
 			_ = os.Remove(fl.progressOf(path)) // Of a job that was given up. If it stays, the file's import says so.
@@ -222,22 +290,25 @@ func (fl *Files) importFile(ctx context.Context, path string, t *turn) error {
 		return err
 	}
 	this := finishedFile{Path: earlier.Path, Size: info.Size(), Modified: info.ModTime().UnixNano()}
+	im, err := fl.Begin(path)
+	if err != nil {
+		return err
+	}
+	this.Flags = im.flags()
 	unchanged := earlier.Size == this.Size && earlier.Modified == this.Modified
-	if unchanged {
-		again, err := t.overtaken(ctx, &earlier.Written, earlier.Began)
-		if err != nil {
-			return err
-		}
+	if err = earlier.checkFlags(this.Flags, fl.ProgressFile); err == nil && unchanged {
+		var again bool
+		again, err = t.overtaken(ctx, &earlier.Written, earlier.Began)
 		unchanged = !again
+	}
+	if err != nil {
+		t.timed = !earlier.Written.Chosen
+		return err
 	}
 	if unchanged && earlier.Amiss == "" {
 		_ = os.Remove(fl.progressOf(path)) // A kill may have left it.
 		t.skipped = true
 		return nil
-	}
-	im, err := fl.Begin(path)
-	if err != nil {
-		return err
 	}
 	job := im.job()
 	if unchanged && earlier.Job == job {

@@ -244,7 +244,7 @@ func TestAFileThatWasUnderWayBeginsAgainOnlyIfAnEarlierOneMayHaveReplacedItsCell
 		if c.chosen {
 			saved.Written = extent{First: written.First, Last: written.Last, Chosen: true}
 		}
-		testkit.Check(t, newTurn(nil, 2, []trace{c.earlier, {}}).resume(t.Context(), &saved, 0, false))
+		testkit.Check(t, newTurn(nil, 2, 0, []trace{c.earlier, {}}).resume(t.Context(), &saved, 0, false))
 		testkit.Equal(t, name, fmt.Sprint(saved.Bytes, saved.CRC, saved.Cells, saved.Run), map[bool]string{true: "0 0 0 2", false: "100 7 5 1"}[c.again])
 	}
 }

@@ -331,6 +331,7 @@ func (im *Import) parser(text *cutter, blank entries, note func(string)) (parser
 		return nil, err
 	}
 	text.dialect = h.dialect
+	text.exported = text.exported || im.Escapes == Escaped && h.at[keyField] == 0 && h.at[timestampField] == 1 // As in a wide export.
 	return h.parse, nil
 }
 
@@ -459,8 +460,12 @@ func (r *course) take(ctx context.Context, c *chunk) error {
 	case !r.passed && c.contradicts(r.earlier):
 		return errChanged
 	}
-	r.lines = c.lines
 	r.order.judge(&c.entries)
+	if c.err = r.order.marks.unread; c.err != nil {
+		c.lines = r.lines
+		return r.take(ctx, c)
+	}
+	r.lines = c.lines
 	cells, expired := c.count()
 	r.goodCells += cells
 	if err := r.report(c, r.goodCells > 0); err != nil {

@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	// parquetBatchRows are decoded at once, and then turned into text by parquetWorkers.
-	parquetBatchRows = 4096
-	parquetWorkers   = 4
+	// At most parquetBatchRows are decoded at once, and fewer if the last had over parquetBatchBytes. So many bytes of
+	// them at a time are turned into text by parquetWorkers.
+	parquetBatchRows  = 4096
+	parquetBatchBytes = 4 << 20
+	parquetWorkers    = 4
 )
 
 // openParquet turns each row of a file into a line with a flat JSON object, whose strings have escapes. So rows are
@@ -93,9 +95,14 @@ func columnsOf(file *parquet.File) ([]parquetColumn, error) {
 	if text, found := file.Lookup("geo"); found {
 		_ = json.Unmarshal([]byte(text), &geo) // Unless it is GeoParquet's, it names no column.
 	}
+	leaves := slices.DeleteFunc(slices.Clone(file.Metadata().Schema[1:]), func(e format.SchemaElement) bool { return e.NumChildren.V > 0 })
 	for i := range columns {
 		c := &columns[i]
 		switch c.appendJSON = jsonOf(c.leaf.Type()); {
+		case logicalType(c.leaf.Type()) == nil && leaves[i].LogicalType.Value != nil: // The library drops what it cannot read in that physical type.
+			return nil, errType(c.leaf, fmt.Sprint(leaves[i].LogicalType.Value, " in ", c.leaf.Type()))
+		case logicalType(c.leaf.Type()) == nil && leaves[i].ConvertedType.Valid && c.leaf.Type().ConvertedType() == nil:
+			return nil, errType(c.leaf, fmt.Sprint("number ", int(leaves[i].ConvertedType.V), " in ", c.leaf.Type()))
 		case c.appendJSON == nil:
 			return nil, errType(c.leaf, c.leaf.Type())
 		case c.leaf.Depth() == 1 && geo.Columns[c.leaf.Name()] != nil && logicalType(c.leaf.Type()) == nil:
@@ -193,45 +200,80 @@ func writeRowGroup(out io.Writer, group parquet.RowGroup, columns []parquetColum
 	}
 	reader := checkedRows(group)
 	defer func() { _ = reader.Close() }()
-	type share struct {
-		rows []parquet.Row
-		text []byte
-		err  error
-	}
-	rows, shares := make([]parquet.Row, min(group.NumRows()+1, parquetBatchRows)), make([]share, parquetWorkers)
-	for {
-		n, err := reader.ReadRows(rows)
+	rows, text := make([]parquet.Row, min(group.NumRows()+1, parquetBatchRows)), rowTexts{out: out, columns: columns}
+	for batch := 1; ; {
+		n, err := reader.ReadRows(rows[:batch])
 		if err != nil && err != io.EOF {
 			return err
 		}
-		var workers sync.WaitGroup
-		for i := range shares {
-			s := &shares[i]
-			s.rows, s.text = rows[i*n/len(shares):(i+1)*n/len(shares)], s.text[:0]
-			workers.Go(func() {
-				defer blameFile(&s.err)
-				for _, row := range s.rows {
-					if !hasEveryColumn(row, len(columns)) {
-						s.err = errors.New("its columns differ in length")
-						return
-					}
-					s.text = appendParquetRow(s.text, row, columns)
-				}
-			})
-		}
-		workers.Wait()
-		for _, s := range shares {
-			if s.err == nil {
-				_, s.err = out.Write(s.text)
-			}
-			if s.err != nil {
-				return s.err
-			}
+		size, failure := text.write(rows[:n])
+		if failure != nil {
+			return failure
 		}
 		if read.Add(int64(n)); err == io.EOF || n == 0 {
 			return nil
 		}
+		batch = max(1, min(4*batch, len(rows), n*parquetBatchBytes/max(size, 1)))
+		clear(rows[batch:]) // They hold on to pages.
 	}
+}
+
+// rowTexts writes rows as lines.
+type rowTexts struct {
+	out     io.Writer
+	columns []parquetColumn
+	shares  [parquetWorkers]struct {
+		text []byte
+		err  error
+	}
+}
+
+// write returns about how much memory the rows take.
+func (t *rowTexts) write(rows []parquet.Row) (total int, _ error) {
+	const valueBytes = 24
+	from, size := 0, 0
+	for i, row := range rows {
+		for _, v := range row {
+			if size += valueBytes; v.Kind() == parquet.ByteArray || v.Kind() == parquet.FixedLenByteArray {
+				size += len(v.ByteArray())
+			}
+		}
+		if size >= parquetBatchBytes || i == len(rows)-1 {
+			if err := t.writeAtOnce(rows[from : i+1]); err != nil {
+				return 0, err
+			}
+			from, size, total = i+1, 0, total+size
+		}
+	}
+	return total, nil
+}
+
+func (t *rowTexts) writeAtOnce(rows []parquet.Row) error {
+	var workers sync.WaitGroup
+	for i := range t.shares {
+		s := &t.shares[i]
+		s.text = s.text[:0]
+		workers.Go(func() {
+			defer blameFile(&s.err)
+			for _, row := range rows[i*len(rows)/parquetWorkers : (i+1)*len(rows)/parquetWorkers] {
+				if !hasEveryColumn(row, len(t.columns)) {
+					s.err = errors.New("its columns differ in length")
+					return
+				}
+				s.text = appendParquetRow(s.text, row, t.columns)
+			}
+		})
+	}
+	workers.Wait()
+	for _, s := range t.shares {
+		if s.err == nil {
+			_, s.err = t.out.Write(s.text)
+		}
+		if s.err != nil {
+			return s.err
+		}
+	}
+	return nil
 }
 
 func appendParquetRow(out []byte, row parquet.Row, columns []parquetColumn) []byte {

@@ -14,28 +14,28 @@ import (
 func (im *Import) newSequence(ctx context.Context, d dialect, blank entries) (s sequence) {
 	s.defaults = d.defaults
 	if im.reread != nil && (d.separator == '\t' || d.separator == '|') {
-		s.marks.whole = sync.OnceValue(func() *decimalMarks { return im.survey(ctx, blank) })
+		s.marks.whole = sync.OnceValues(func() (*decimalMarks, error) { return im.survey(ctx, blank) })
 	}
 	return s
 }
 
-// survey reads the file again for its decimal marks. It returns nil if it cannot, or if any line has a decimal comma.
-func (im *Import) survey(ctx context.Context, blank entries) *decimalMarks {
+// survey reads the file again for its decimal marks. It returns nil if any line has a decimal comma.
+func (im *Import) survey(ctx context.Context, blank entries) (*decimalMarks, error) {
 	in := im.reread()
 	defer func() { _ = in.Close() }()
 	text := newCutter(ctx, ctx, in, CSV)
 	blank.surveys = true
 	parse, err := im.parser(text, blank, func(string) {})
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	var order sequence
 	for {
 		lines, records, err := text.cut(chunkBytes)
 		if errors.Is(err, io.EOF) {
-			return &order.marks
+			return &order.marks, nil
 		} else if err != nil || text.dialect.hasDecimalComma(lines) {
-			return nil
+			return nil, err
 		}
 		e := blank
 		e.addAll(parse, lines, records)

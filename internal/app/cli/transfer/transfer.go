@@ -85,6 +85,7 @@ type checkpoint struct {
 	// Of an import of several files.
 	Run     int    `json:"run,omitzero"` // For the whole, the number of its latest run. For a file, that of the run which wrote its first line.
 	Written extent `json:"written,omitzero"`
+	Dropped int    `json:"dropped,omitzero"` // The latest run that found that rows had been dropped since the one before.
 
 	// Of an export.
 	Left    []keys.Range `json:"left,omitempty"`

@@ -16,13 +16,18 @@ const (
 	turnRows = 200_000
 )
 
-var errHalted = errors.New("an earlier file has stopped the import")
+var (
+	errHalted              = errors.New("an earlier file has stopped the import")
+	errOvertakenAndDropped = errors.New("an earlier file has been written after it, and won if the two have the same cell. " +
+		"It is not written again, since that could bring dropped rows back: if they do, import it by itself, and repeat the drops")
+)
 
 // turn is a file's place among those that are being imported. It writes a row only once each earlier file has ended, or is known
 // to lack that row. So the order of the files holds for every row, even if they are killed and resumed.
 type turn struct {
 	earlier []*turn
 	run     int
+	dropped int     // As in checkpoint.
 	before  []trace // Of all the earlier files. Each is set before its turn has ended.
 	trace   *trace
 	began   int          // The run in which the file's first line was written.
@@ -43,10 +48,10 @@ type turn struct {
 }
 
 // newTurn takes the traces of all files up to its own.
-func newTurn(earlier []*turn, run int, traces []trace) *turn {
+func newTurn(earlier []*turn, run, dropped int, traces []trace) *turn {
 	own := len(traces) - 1
 	return &turn{
-		earlier: earlier, run: run, before: traces[:own], trace: &traces[own],
+		earlier: earlier, run: run, dropped: dropped, before: traces[:own], trace: &traces[own],
 		rows: map[uint64]struct{}{}, known: make(chan struct{}), ended: make(chan struct{}),
 	}
 }
@@ -57,7 +62,11 @@ func (t *turn) overtaken(ctx context.Context, written *extent, began int) (bool,
 	if err := t.awaitAll(ctx); err != nil {
 		return false, err
 	}
-	return slices.ContainsFunc(t.before, func(other trace) bool { return other.outranks(written, began) }), nil
+	again := slices.ContainsFunc(t.before, func(other trace) bool { return other.outranks(written, began) })
+	if again && began < t.dropped {
+		return false, errOvertakenAndDropped
+	}
+	return again, nil
 }
 
 // resume takes the file's progress back to its start, if it has been overtaken. There it gets the first timestamp, unless it has a spare. The turn may be nil.

@@ -226,6 +226,9 @@ func writeWideCSV(out io.Writer, lines io.Reader, columns *wideColumns) error {
 			return err
 		}
 		text = rowtext.AppendField(append(text, ','), raw)
+		if rest, padded := bytes.CutSuffix(text, []byte(" ")); padded { // Or an import would take all the file's outer spaces for padding.
+			text = append(rest, `\x20`...)
+		}
 	}
 	if _, err := out.Write(append(text, '\n')); err != nil {
 		return err

@@ -239,3 +239,21 @@ func TestRowGroupsKeepTheOrderOfTheirLines(t *testing.T) {
 		testkit.Equal(t, "a row", h, head{fmt.Sprint(i), fmt.Sprint("f", i)})
 	}
 }
+
+// B1257, B1258.
+func TestBugAWideCSVComesBackWithItsSpacesAndNotIfItIsCut(t *testing.T) {
+	r := newRig(t)
+	from := r.job("from", CSV)
+	testkit.Check(t, r.client.Table("from").Apply(t.Context(), []byte(" k "),
+		tern.Put("f", []byte("speed "), 1800000000000000, []byte(" 1 ")), tern.Put("f", []byte("z"), 1800000000000000, []byte("123456"))))
+	path := filepath.Join(t.TempDir(), "out")
+	testkit.Check(t, (&Export{Job: from, Workers: 1, Wide: true}).ToFile(t.Context(), path))
+	text := string(contentOf(t, path))
+	_, err := r.importText(&Import{Job: r.job("whole", CSV), Escapes: Escaped}, text)
+	testkit.Check(t, err)
+	testkit.Equal(t, "the cells", fmt.Sprint(r.cells("whole")), fmt.Sprint(r.cells("from")))
+	_, err = r.importText(&Import{Job: r.job("cut", CSV), Escapes: Escaped}, text[:len(text)-4])
+	if !errors.Is(err, errNoLineEnd) || len(r.cells("cut")) > 0 {
+		t.Errorf("a cut export gave %v, and the cells %q", err, r.cells("cut"))
+	}
+}

@@ -1,0 +1,60 @@
+package transfer
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+
+	"github.com/terntables/tern/internal/base/testkit"
+)
+
+// B1119.
+func TestBugAParquetTypeThatTheLibraryDropsIsRefused(t *testing.T) {
+	type pump struct{ Serviced [12]byte }
+	var sound bytes.Buffer
+	testkit.Check(t, parquet.Write(&sound, []pump{{}}))
+	file, err := parquet.OpenFile(bytes.NewReader(sound.Bytes()), int64(sound.Len()))
+	testkit.Check(t, err)
+	footer := file.Metadata()
+	footer.Schema[1].LogicalType = *parquet.Timestamp(parquet.Microsecond).Type().LogicalType()
+	encoded, err := thrift.Marshal(new(thrift.CompactProtocol), footer)
+	testkit.Check(t, err)
+	end := sound.Len() - 8
+	end -= int(binary.LittleEndian.Uint32(sound.Bytes()[end:]))
+	annotated := binary.LittleEndian.AppendUint32(append(sound.Bytes()[:end], encoded...), uint32(len(encoded)))
+	if text, err := parquetReadings(append(annotated, "PAR1"...)); err == nil || !strings.Contains(err.Error(), "column Serviced has the type TIMESTAMP") {
+		t.Errorf("got %q, %v", text, err)
+	}
+}
+
+type lineCounter struct{ largest, lines int }
+
+func (w *lineCounter) Write(p []byte) (int, error) {
+	w.largest, w.lines = max(w.largest, len(p)), w.lines+bytes.Count(p, []byte("\n"))
+	return len(p), nil
+}
+
+// B1124. Small rows come first, so that the batches have grown.
+func TestBugLargeParquetValuesAreTurnedIntoTextAFewAtATime(t *testing.T) {
+	type picture struct{ Data string }
+	rows, large := make([]picture, 2000), strings.Repeat("x", 256<<10)
+	for i := range 200 {
+		rows[1500+i].Data = large
+	}
+	var stored bytes.Buffer
+	testkit.Check(t, parquet.Write(&stored, rows, parquet.Compression(&parquet.Snappy)))
+	file, err := parquet.OpenFile(bytes.NewReader(stored.Bytes()), int64(stored.Len()))
+	testkit.Check(t, err)
+	columns, err := columnsOf(file)
+	testkit.Check(t, err)
+	var out lineCounter
+	testkit.Check(t, writeRowGroup(&out, file.RowGroups()[0], columns, new(atomic.Int64)))
+	if out.lines != len(rows) || out.largest > 5<<20 {
+		t.Errorf("%d lines were written, and %d bytes at once", out.lines, out.largest)
+	}
+}

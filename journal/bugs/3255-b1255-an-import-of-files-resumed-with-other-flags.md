@@ -1,0 +1,21 @@
+# B1255: an import of files resumed with other flags
+
+## How it showed
+
+An independent test of imports. Daily files with US dates were imported with `--date-order dmy`. That of the 13th failed, and the user resumed with `mdy`. All four were called wholly imported, and three lay in the wrong months.
+
+## Cause
+
+Flags may differ between the runs of several files, since that may be how one is mended. A finished file was passed over by its size and time alone.
+
+## Fix
+
+The list keeps the flags that each file was read by. If it wrote any cell, and one of those has changed, the file fails and names the flag. A flag may still be added, such as `--decimal`, since that settles only what was in doubt.
+
+## Test
+
+`transfer.TestBugFilesDoNotResumeWithAFlagThatWouldReadAFinishedOneOtherwise`.
+
+## Cost
+
+None.

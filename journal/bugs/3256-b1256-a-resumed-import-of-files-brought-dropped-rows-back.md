@@ -1,0 +1,23 @@
+# B1256: a resumed import of files brought dropped rows back
+
+## How it showed
+
+An independent test of imports. The first of three files was a cut download. A device of another was erased, and the first was fetched again. `--resume --force`, which is said to write only the remaining lines, wrote both finished files again, and the device was back.
+
+## Cause
+
+Later files win, so after a mended file those whose bounds overlap it are written again. Nearly all files of one period overlap. Nothing asked whether rows had been dropped since.
+
+## Fix
+
+The progress file notes the last run that found a drop. A file that began before that is not written again. It fails, and says that an earlier file may have won.
+
+**What is left:** the same rewrite undoes a correction, or a delete of a single row, which an import cannot see. That is the kind of a bridge's repeat, and needs its cure. To rewrite only the rows that the mended file has would narrow it, but needs that set to outlast a kill.
+
+## Test
+
+`transfer.TestBugAFinishedFileIsNotWrittenAgainAfterADrop`.
+
+## Cost
+
+After a drop, such an import ends with 1 even if its files share no cell.

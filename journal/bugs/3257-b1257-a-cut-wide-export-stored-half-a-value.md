@@ -1,0 +1,21 @@
+# B1257: a cut wide export stored half a value
+
+## How it showed
+
+An independent test of exports cut a wide CSV within its last line. `123456` was stored as `123`, with exit code 0.
+
+## Cause
+
+Only the exact headers of a plain export and of a series made the last line end necessary.
+
+## Fix
+
+So does a header that begins with `key,timestamp`, under `--escaped`, which is how the manual imports a wide export. Without that flag it cannot be told from a file that a person typed.
+
+## Test
+
+`transfer.TestBugAWideCSVComesBackWithItsSpacesAndNotIfItIsCut`.
+
+## Cost
+
+Another file with that header and `--escaped` needs its last line end too. The error says so.
