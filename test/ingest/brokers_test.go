@@ -3,6 +3,7 @@ package ingest
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -51,15 +52,17 @@ func (b *broker) restart() {
 
 // kafkaOptions adjust startKafka.
 type kafkaOptions struct {
-	cores      string // With none, Java is tuned for a short life.
-	partitions int32
-	secureAddr string // Takes TLS, and the user tern with the password sesame.
-	keystore   string
+	cores            string // With none, Java is tuned for a short life.
+	partitions       int32
+	secureAddr       string // Takes TLS, and the user tern with the password sesame.
+	keystore         string
+	addr, advertised string // The first is where it listens. Both are optional.
 }
 
 type kafkaBroker struct {
 	broker
 	client *kgo.Client
+	data   string // Its folder.
 }
 
 // startKafka makes the topic fleet.
@@ -68,7 +71,7 @@ func startKafka(t testing.TB, o kafkaOptions) *kafkaBroker {
 	if o.cores == "" {
 		java = append(java, "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms64m")
 	}
-	dir, addr, controller := t.TempDir(), testkit.Addr(t), testkit.Addr(t)
+	dir, addr, controller := t.TempDir(), cmp.Or(o.addr, testkit.Addr(t)), testkit.Addr(t)
 	listeners, security := "PLAINTEXT://"+addr+",CONTROLLER://"+controller, ""
 	if o.secureAddr != "" {
 		listeners, security = listeners+",SASL_SSL://"+o.secureAddr, `
@@ -77,6 +80,9 @@ ssl.keystore.location=`+o.keystore+`
 sasl.enabled.mechanisms=PLAIN,SCRAM-SHA-512
 listener.name.sasl_ssl.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_tern="sesame";
 listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;`
+	}
+	if o.advertised != "" {
+		security += "\nadvertised.listeners=PLAINTEXT://" + o.advertised
 	}
 	config := writeFile(t, dir, "server.properties", `process.roles=broker,controller
 node.id=1
@@ -94,7 +100,7 @@ transaction.state.log.num.partitions=1
 group.initial.rebalance.delay.ms=0`+security)
 	run := func(args ...string) *process { return start(t, o.cores, dir, nil, slices.Concat(java, args)...) }
 	run("kafka.tools.StorageTool", "format", "-t", "dGVybi10ZXN0cy1rYWZrYQ", "-c", config, "--add-scram", "SCRAM-SHA-512=[name=tern,password=sesame]").exits(0)
-	k := &kafkaBroker{broker: broker{addr: addr, launch: func() *process { return run("kafka.Kafka", config) }}}
+	k := &kafkaBroker{data: filepath.Join(dir, "data"), broker: broker{addr: cmp.Or(o.advertised, addr), launch: func() *process { return run("kafka.Kafka", config) }}}
 	k.restart()
 	k.client = k.newClient()
 	k.until("Kafka has a broker", func() bool {

@@ -142,6 +142,23 @@ func TestBugBridgesWithOtherMappingsShareNoDefaultGroup(t *testing.T) {
 	r.bridge("%s", other).until("a mended mapping takes the group over", func() bool { return r.having("c") == 20 })
 }
 
+// B1102.
+func TestBugBridgesWithOtherMappingsShareNoNamedGroup(t *testing.T) {
+	t.Parallel()
+	kafka, r := startKafka(t, kafkaOptions{partitions: 2}), newSmallRig(t)
+	command := kafka.command() + " --group g"
+	first := r.bridge("%s", command)
+	r.send(kafka.publish, "a", 20, "a")
+	first.until("the first writes", func() bool { return first.written() == 20 })
+	other := strings.Replace(command, "{device}#{time}", "{time}#{device}", 1)
+	r.tern("%s --timeout 1m", other).exits(1, "a --group of its own")
+	r.send(kafka.publish, "b", 20, "b")
+	first.until("the first goes on", func() bool { return first.written() == 40 })
+	first.stop()
+	r.send(kafka.publish, "c", 20, "c")
+	r.writesJust(20, other)
+}
+
 // B335.
 func TestBugABridgeStartsThoughItsFirstBrokerIsSilent(t *testing.T) {
 	t.Parallel()

@@ -13,13 +13,14 @@ import (
 )
 
 // WithOffsets returns those of all tables' records that are ready, and have had a Kafka bridge or were restored with its offsets.
+// A table from before cluster version 7 may have had one that left no trace.
 func WithOffsets(all []Table) []Table {
 	exists := map[string]bool{}
 	for _, table := range all {
 		exists[table.Name] = true
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(table Table) bool {
-		return table.Stage != Ready || len(table.Offsets.Feeds) == 0 && !exists[table.Name+access.OffsetsSuffix]
+		return table.Stage != Ready || len(table.Offsets.Feeds) == 0 && table.Offsets.Coverage != schema.OffsetsInKafka && !exists[table.Name+access.OffsetsSuffix]
 	})
 }
 

@@ -14,8 +14,10 @@ import (
 type Offsets struct {
 	Coverage Coverage
 	// Loss is random, and is replaced whenever a person accepts a loss that may have taken rows of the table. It is zero until then.
-	Loss  uint32        `cbor:",omitempty" json:",omitempty"`
-	Feeds []FeedOffsets `cbor:",omitempty" json:",omitempty"` // Never modified in place.
+	Loss uint32 `cbor:",omitempty" json:",omitempty"`
+	// Copied says that the table was made from a backup or a point.
+	Copied bool          `cbor:",omitempty" json:",omitempty"`
+	Feeds  []FeedOffsets `cbor:",omitempty" json:",omitempty"` // Never modified in place.
 }
 
 // Coverage says what it means that a table has no offset for a partition.
@@ -42,6 +44,8 @@ type Feed struct {
 	Restored bool `json:",omitempty"`
 	// Loss is what the table's was when the bridge took the partition.
 	Loss uint32 `json:",omitempty"`
+	// Trusting says that the bridge had --trust-offsets. If the next has it too, that is no answer to what has happened since.
+	Trusting bool `json:",omitempty"`
 }
 
 // Position is a place in one partition.
@@ -49,6 +53,8 @@ type Position struct {
 	Partition int32
 	Next      int64 // The first message that may not have been written. It is negative for the partition's start.
 	Epoch     int32 // Kafka's leader epoch of the message before that, or negative.
+	// Sum is a checksum of that message, by which a bridge knows the log that it has read. It is zero if there is none.
+	Sum uint32 `cbor:",omitempty" json:",omitempty"`
 }
 
 // Offset is the position of one feed in one partition.
@@ -121,7 +127,7 @@ func (o Offsets) Restored() Offsets {
 	if o.Coverage == OffsetsInKafka {
 		o.Coverage = OffsetsUnknown
 	}
-	o.Feeds = slices.Clone(o.Feeds)
+	o.Copied, o.Feeds = true, slices.Clone(o.Feeds)
 	for i := range o.Feeds {
 		o.Feeds[i].Restored = true
 	}

@@ -31,6 +31,8 @@ const (
 	heartbeatEvery = time.Second
 	// reportEvery is the least time between two reports to Kafka of the offsets that Tern has stored.
 	reportEvery = 100 * time.Millisecond
+	// fetchWait is how long a broker holds a fetch that finds nothing. A partition that is newly assigned waits for the fetch in progress.
+	fetchWait = 500 * time.Millisecond
 	// fetchBytes, before decompression, are buffered for each broker.
 	fetchBytes = 4 << 20
 	// maxAnswerBytes lets through a message that is too large for a cell, so that the bridge can say which it is.
@@ -134,9 +136,9 @@ func (s *Source) clientOptions() ([]kgo.Opt, error) {
 	options := []kgo.Opt{
 		kgo.SeedBrokers(s.Brokers...), kgo.ClientID(s.clientID()), kgo.Dialer(s.dial), kgo.BrokerMaxReadBytes(maxAnswerBytes),
 		kgo.FetchMaxBytes(fetchBytes), kgo.MetadataMinAge(time.Second),
-		kgo.MetadataMaxAge(lagEvery),                      // So soon is a new partition found.
-		kgo.FetchMaxWait(500 * time.Millisecond),          // A partition that is newly assigned waits for the fetch in progress.
-		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), // A repeat does no harm, and a gap would.
+		kgo.MetadataMaxAge(lagEvery), // So soon is a new partition found.
+		kgo.FetchMaxWait(fetchWait),
+		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), // That is right after retention. If it goes back instead, checkFetched sees that.
 		// The marks that end transactions are kept so that the offsets pass them, and the lag reaches zero.
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),
 	}

@@ -54,16 +54,16 @@ func (s *Source) measureLag(ctx context.Context) error {
 			next.At = -1
 		}
 		if lag += max(0, end.Offset-max(start.Offset, next.At)); begun && next.At >= 0 && next.At < start.Offset {
-			s.logGap(start, next.At)
+			s.logGap(partition{end.Topic, end.Partition}, start.Offset-next.At)
 		}
 	})
 	s.lag.Store(new(float64(lag)))
 	return nil
 }
 
-func (s *Source) logGap(start kadm.ListedOffset, next int64) {
+func (s *Source) logGap(p partition, messages int64) {
 	s.Log.Error("Kafka has deleted messages that the bridge had not committed: lengthen the topic's retention",
-		"topic", start.Topic, "partition", start.Partition, "messages", start.Offset-next)
+		"topic", p.topic, "partition", p.number, "messages", messages)
 }
 
 // Report gives the source's metrics to a scrape.

@@ -24,6 +24,7 @@ type member struct {
 	*Source
 	client   *kgo.Client
 	inflater inflater
+	prober   prober
 	stop     context.CancelFunc
 	// fit ends when the member has to be replaced, and says why.
 	fit    context.Context
@@ -32,6 +33,7 @@ type member struct {
 	large *kgo.ErrDecompressTooLarge // The batch at which the bridge must exit. Only receive uses it.
 
 	hasLooked       atomic.Bool         // For rivals.
+	dials           atomic.Int64        // Of client. A broker that is put back has lost its connections.
 	received, acked atomic.Int64        // Batches.
 	committing      *semaphore.Weighted // Keeps the commits in order.
 
@@ -48,6 +50,8 @@ type partition struct {
 	number int32
 }
 
+func (p partition) String() string { return fmt.Sprintf("partition %d of %s", p.number, p.topic) }
+
 // tenure lasts from when a partition's offset is fetched until the partition is taken away.
 type tenure struct {
 	bridge.Tenure
@@ -55,12 +59,14 @@ type tenure struct {
 	feed     schema.Feed
 	// next is the first message that has not been acknowledged. Tern has stored it, unless the tenure has just begun.
 	next      schema.Position
-	metadata  string      // For Kafka, with next.
-	committed groupOffset // What Kafka has.
+	toCommit  groupOffset // What Kafka should have.
+	committed groupOffset // What it has.
 	isBlocked bool        // By a batch that is too large.
-}
 
-func (t *tenure) groupOffset() groupOffset { return groupOffset{t.next, t.metadata} }
+	read       schema.Position // After the last record that has been fetched.
+	checkedAt  int64           // The member's dials when the log last had that record.
+	isUnproven bool            // The partition's leader did not answer at the start, so no record may be taken.
+}
 
 func (t *tenure) commitAt(p schema.Position) bridge.Commit {
 	return bridge.Commit{Offset: schema.Offset{Feed: t.feed, Position: p}, Tenure: &t.Tenure}
@@ -82,6 +88,12 @@ func (s *Source) join() error {
 	m.interruptPoll = func() {}
 	m.inflater.bounded, m.inflater.maxBytes = bounded, maxBytes
 	m.fit, m.retire = context.WithCancelCause(life)
+	m.prober.inflater = &inflater{bounded: bounded, maxBytes: maxBytes, credit: 1} // With no hooks, that is never spent.
+	if m.prober.client, err = kgo.NewClient(options...); err != nil {
+		stop()
+		return err
+	}
+	context.AfterFunc(life, m.prober.client.Close)
 	options = append(options, kgo.ConsumeTopics(s.Topics...), kgo.WithContext(life), kgo.WithDecompressor(&m.inflater), kgo.WithHooks(m, &m.inflater))
 	if s.Group != "" {
 		options = append(options, kgo.ConsumerGroup(s.Group), kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatEvery),
@@ -120,6 +132,7 @@ func (m *member) receive(ctx context.Context) (bridge.Batch, error) {
 		if m.large != nil {
 			return bridge.Batch{}, m.stopAt(ctx, m.large)
 		}
+		dials := m.dials.Load()
 		fetches, interrupted := m.poll(ctx)
 		if slices.ContainsFunc(fetches.Errors(), func(f kgo.FetchError) bool { return errors.As(f.Err, &m.large) }) {
 			// The error comes with the first of the records that precede the batch.
@@ -130,6 +143,7 @@ func (m *member) receive(ctx context.Context) (bridge.Batch, error) {
 				m.noteID(topic.Topic, topic.TopicID)
 			}
 		}
+		m.checkFetched(ctx, fetches, dials)
 		if err := errors.Join(ctx.Err(), m.fit.Err()); err != nil {
 			return bridge.Batch{}, err
 		}
@@ -208,16 +222,17 @@ func (m *member) batchOf(fetches kgo.Fetches) bridge.Batch {
 				batch.Messages = append(batch.Messages, messageOf(r, &t.Tenure))
 			}
 		}
-		last := p.Records[len(p.Records)-1]
-		ends[t] = schema.Position{Partition: p.Partition, Next: last.Offset + 1, Epoch: last.LeaderEpoch}
-		batch.Ends = append(batch.Ends, t.commitAt(ends[t]))
+		t.read = positionAfter(p.Records[len(p.Records)-1])
+		batch.Ends, ends[t] = append(batch.Ends, t.commitAt(t.read)), t.read
 	})
 	m.received.Add(1)
 	batch.Ack = func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		for t, end := range ends {
-			t.next, t.metadata = end, m.metadata(t.feed.Topic, m.Owner)
+			if t.next = end; !t.isUnproven {
+				t.toCommit = m.groupOffsetAt(t.feed.Topic, end, m.Owner)
+			}
 		}
 		m.acked.Add(1)
 	}

@@ -6,9 +6,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
+	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -34,14 +35,16 @@ func (m *member) feedOf(topic string) schema.Feed {
 		feed.Group = ""
 	}
 	if feed.TopicID == "" {
-		feed.TopicID = "cluster-" + m.clusterID
+		feed.TopicID = noTopicID + m.clusterID
 	}
 	return feed
 }
 
-// metadata needs m.mu. Kafka keeps offsets by a topic's name and a group's, so it says which topic and table they are for.
-func (m *member) metadata(topic, owner string) string {
-	return url.Values{topicIDField: {m.topicIDs[topic].String()}, ownerField: {owner}}.Encode()
+// groupOffsetAt needs m.mu. Kafka keeps offsets by a topic's name and a group's, so the metadata says which topic and table they are for.
+// It repeats the offset, which shows a tool that moves the group and keeps the metadata.
+func (m *member) groupOffsetAt(topic string, at schema.Position, owner string) groupOffset {
+	at.Sum = 0
+	return groupOffset{at, url.Values{topicIDField: {m.topicIDs[topic].String()}, ownerField: {owner}, nextField: {fmt.Sprint(at.Next)}}.Encode()}
 }
 
 // isForeign reports whether an offset with this metadata is of another topic than the one that has the name now.
@@ -116,11 +119,34 @@ func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.Offs
 	if err != nil {
 		return err
 	}
-	asking, cancel := context.WithTimeout(ctx, lagEvery)
-	defer cancel()
-	oldest, _ := kadm.NewClient(m.client).ListStartOffsets(asking, topics...) // Only for the log.
+	taken, claims, err := m.claimAll(stored, fetched)
+	if err == nil {
+		err = m.proveAll(ctx, taken, claims)
+	}
+	if err != nil && ctx.Err() == nil {
+		m.retire(err)
+	}
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for p, t := range taken {
+		// Kafka's offset must keep its meaning until Tern has stored it, and is evidence until the start is proven.
+		if t.read, t.toCommit = t.next, t.committed; !t.isUnproven && !claims[p].isKafkas {
+			t.toCommit = m.groupOffsetAt(p.topic, t.next, noOwner)
+		}
+		m.end(p)
+		m.tenures[p], m.unannounced = t, append(m.unannounced, t)
+	}
+	m.interruptPoll()
+	return nil
+}
+
+// claimAll decides where the tenures should begin, by the table's offsets and the group's.
+func (m *member) claimAll(stored schema.Offsets, fetched *kmsg.OffsetFetchResponse) (map[partition]*tenure, map[partition]claim, error) {
 	memberID, _ := m.client.GroupMetadata()
-	starter, taken := starter{stored, m.Owner, m.TrustOffsets}, map[partition]*tenure{}
+	starter, taken, claims := starter{stored, m.Owner, m.TrustOffsets}, map[partition]*tenure{}, map[partition]claim{}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, topic := range fetched.Topics {
@@ -128,28 +154,49 @@ func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.Offs
 			m.topicIDs[topic.Topic] = topicID{}
 		}
 		for _, p := range topic.Partitions {
-			t := &tenure{memberID: memberID, feed: m.feedOf(topic.Topic), metadata: m.metadata(topic.Topic, noOwner)}
-			t.feed.Loss = stored.Loss
+			t := &tenure{memberID: memberID, feed: m.feedOf(topic.Topic)}
+			t.feed.Loss, t.feed.Trusting = stored.Loss, m.TrustOffsets
 			t.committed = groupOffset{schema.Position{Partition: p.Partition, Next: p.Offset, Epoch: p.LeaderEpoch}, *cmp.Or(p.Metadata, new(""))}
-			var isKafkas bool
-			if t.next, isKafkas, err = starter.startOf(t.feed, t.committed); err != nil {
-				m.retire(err)
-				return err
-			} else if isKafkas { // It must keep its meaning until Tern has stored it.
-				t.metadata = t.committed.metadata
+			c, err := starter.claimOf(t.feed, t.committed)
+			if err != nil {
+				return nil, nil, err
 			}
-			if start, found := oldest.Lookup(topic.Topic, p.Partition); found && t.next.Next >= 0 && t.next.Next < start.Offset {
-				m.logGap(start, t.next.Next)
-			}
-			taken[partition{topic.Topic, p.Partition}] = t
+			at := partition{topic.Topic, p.Partition}
+			t.next, t.isUnproven = c.at, c.at.Next >= 0
+			taken[at], claims[at] = t, c
 		}
 	}
-	for p, t := range taken {
-		m.end(p)
-		m.tenures[p], m.unannounced = t, append(m.unannounced, t)
+	return taken, claims, nil
+}
+
+// proveAll holds the claims against Kafka's logs. A partition whose leader does not answer stays unproven, and holds up no other for long.
+func (m *member) proveAll(ctx context.Context, taken map[partition]*tenure, claims map[partition]claim) error {
+	left := maps.Clone(claims)
+	for pause, began := new(backoff.Backoff), time.Now(); ; {
+		failures := askLeaders(ctx, m.prober, left, func(ctx context.Context, p partition, c claim, log partitionLog) error {
+			at, start, err := c.prove(ctx, log)
+			switch {
+			case err != nil:
+				return err
+			case at.Next < c.at.Next:
+				m.Log.Warn("Kafka has lost messages that the bridge had read, so it goes on where they began",
+					"topic", p.topic, "partition", p.number, "messages", c.at.Next-at.Next)
+			case at.Next < start:
+				m.logGap(p, start-at.Next)
+			}
+			taken[p].next, taken[p].isUnproven = at, false
+			return nil
+		})
+		for _, err := range failures {
+			if errors.Is(err, errUnproven) {
+				return err
+			}
+		}
+		maps.DeleteFunc(left, func(p partition, _ claim) bool { return failures[p] == nil })
+		if len(left) == 0 || time.Since(began) > lagEvery || pause.Wait(ctx) != nil {
+			return ctx.Err()
+		}
 	}
-	m.interruptPoll()
-	return nil
 }
 
 func (m *member) keysOf(fetched *kmsg.OffsetFetchResponse) (keys []schema.OffsetKey) {
@@ -177,7 +224,7 @@ func (m *member) startsOf(_ context.Context, offsets map[string]map[int32]kgo.Of
 			} else if t.next.Next < 0 {
 				partitions[number] = kgo.NewOffset().AtStart()
 			} else {
-				partitions[number] = kgo.NewOffset().At(t.next.Next).WithEpoch(t.next.Epoch)
+				partitions[number] = kgo.NewOffset().At(t.next.Next)
 			}
 		}
 	}
@@ -191,7 +238,7 @@ func (m *member) keepReporting(ctx context.Context) {
 	}
 }
 
-func uncommitted(_ partition, t *tenure) bool { return t.groupOffset() != t.committed }
+func uncommitted(_ partition, t *tenure) bool { return t.toCommit != t.committed }
 
 // oneOfEachTopic chooses few partitions, of which some are likely to exist.
 func oneOfEachTopic() func(partition, *tenure) bool {
@@ -260,8 +307,8 @@ func (m *member) commitRequest(choose func(partition, *tenure) bool) (*kmsg.Offs
 		}
 		if choose(p, t) {
 			offset := kmsg.NewOffsetCommitRequestTopicPartition()
-			offset.Partition, offset.Offset, offset.LeaderEpoch, offset.Metadata = p.number, t.next.Next, t.next.Epoch, new(t.metadata)
-			sent[p], byTopic[p.topic] = sentOffset{t, t.groupOffset()}, append(byTopic[p.topic], offset)
+			offset.Partition, offset.Offset, offset.LeaderEpoch, offset.Metadata = p.number, t.toCommit.Next, t.toCommit.Epoch, new(t.toCommit.metadata)
+			sent[p], byTopic[p.topic] = sentOffset{t, t.toCommit}, append(byTopic[p.topic], offset)
 		}
 	}
 	for topic, partitions := range byTopic {

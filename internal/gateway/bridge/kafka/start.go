@@ -4,15 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 
 	"github.com/terntables/tern/internal/model/schema"
 )
 
 // The fields of the metadata of an offset in Kafka. Bridges before cluster version 7 wrote layoutField and lettersField, and no ownerField.
-const topicIDField, ownerField, layoutField, lettersField = "topic-id", "table", "layout", "letters"
+const topicIDField, ownerField, nextField, layoutField, lettersField = "topic-id", "table", "next", "layout", "letters"
 
 // noOwner marks an offset that the bridge has yet to store in Tern.
 const noOwner = "none"
+
+// noTopicID precedes Kafka's cluster ID in a feed whose broker gives topics no IDs.
+const noTopicID = "cluster-"
 
 var errUnproven = errors.New("the bridge cannot tell where to begin")
 
@@ -28,6 +32,11 @@ func fieldOf(metadata, field string) string {
 	return fields.Get(field)
 }
 
+// isMoved reports whether the offset was last set by something that is no bridge. Kafka's tools commit no metadata, and some others keep it.
+func (o groupOffset) isMoved() bool {
+	return o.Next >= 0 && (o.metadata == "" || differ(fieldOf(o.metadata, nextField), fmt.Sprint(o.Next)))
+}
+
 // differ reports whether two values are both known, and are not the same.
 func differ(a, b string) bool { return a != "" && b != "" && a != b }
 
@@ -38,15 +47,34 @@ type starter struct {
 	trust  bool           // See Options.TrustOffsets.
 }
 
+// claimOf returns startOf's choice, with what Kafka has to bear it out.
+func (s starter) claimOf(feed schema.Feed, inKafka groupOffset) (c claim, err error) {
+	c = claim{topic: feed.Topic, inKafka: partitionStart(inKafka.Partition)}
+	if !differ(fieldOf(inKafka.metadata, topicIDField), feed.TopicID) {
+		c.inKafka, c.isOwn = inKafka.Position, fieldOf(inKafka.metadata, ownerField) == s.owner
+	}
+	c.at, c.isKafkas, err = s.startOf(feed, inKafka)
+	return c, err
+}
+
 // startOf returns where to begin in a partition, and whether that is Kafka's offset. The table's own offset decides: a restore or a
 // failover takes it back with the rows, while Kafka's stays ahead. Kafka's counts only if an operator or an earlier version has set it.
 func (s starter) startOf(feed schema.Feed, inKafka groupOffset) (_ schema.Position, isKafkas bool, _ error) {
-	if inKafka.Next >= 0 && inKafka.metadata == "" { // Kafka's tools commit no metadata.
-		return inKafka.Position, true, nil
-	}
 	stored, found := s.find(feed, inKafka.Partition)
+	// A flag that the last bridge had too is no answer to what has happened since. A broker with no topic IDs has always needed it.
+	isStanding := found && (stored.Trusting || strings.HasPrefix(stored.TopicID, noTopicID))
+	if inKafka.isMoved() {
+		if doubt := s.doubtOfMove(stored, found, inKafka); doubt != "" && (!s.trust || isStanding) {
+			return schema.Position{}, false, unmeant(feed, inKafka, doubt, isStanding)
+		}
+		return schema.Position{Partition: inKafka.Partition, Next: inKafka.Next, Epoch: -1}, true, nil
+	}
 	if found && stored.Group == feed.Group && areRivals(feed, stored.Layout, stored.Letters) {
 		return schema.Position{}, false, errRival
+	} else if found && stored.Next > 0 && stored.Loss != s.stored.Loss && isStanding {
+		return schema.Position{}, false, fmt.Errorf("%w in %s, partition %d: %s. The last bridge had --trust-offsets too, so that flag does not settle it\n"+
+			"Set the group's offsets with 'kafka-consumer-groups.sh --reset-offsets'. To do without the lost messages, give it --to-current",
+			errUnproven, feed.Topic, inKafka.Partition, afterLoss)
 	} else if found && stored.Next > 0 && stored.Loss != s.stored.Loss && !s.trust {
 		return schema.Position{}, false, unproven(feed, inKafka.Partition, afterLoss)
 	} else if found && !stored.Restored {
@@ -79,6 +107,27 @@ func (s starter) startOf(feed schema.Feed, inKafka groupOffset) (_ schema.Positi
 		return inKafka.Position, true, nil
 	}
 	return partitionStart(inKafka.Partition), false, nil
+}
+
+// doubtOfMove returns why an offset that is no bridge's may not be meant for this table, if that is so.
+func (s starter) doubtOfMove(stored schema.Offset, found bool, inKafka groupOffset) string {
+	switch {
+	case found && inKafka.Next == stored.Next || !found && inKafka.Next == 0:
+	case inKafka.metadata == "" && inKafka.Epoch >= 0: // Kafka's tool gives no epoch.
+		return fmt.Sprintf("it looks like that of another consumer that has run in the group, and the table's is %d", stored.Next)
+	case found && stored.Restored && inKafka.Next > stored.Next || !found && s.stored.Copied && s.stored.Coverage == schema.OffsetsComplete:
+		return fmt.Sprintf("the table is from a copy that ends at %d, and the group may have been moved before the restore", max(stored.Next, 0))
+	}
+	return ""
+}
+
+func unmeant(feed schema.Feed, inKafka groupOffset, doubt string, isStanding bool) error {
+	advice := "Or start once with --trust-offsets, to go on from the group's"
+	if isStanding {
+		advice = "Once the bridge has run, you can move it on. The last bridge had --trust-offsets too, so that flag does not settle it"
+	}
+	return fmt.Errorf("%w in %s, partition %d: the group's offset has been set to %d, but %s\n"+
+		"Move the group to the table's offset with 'kafka-consumer-groups.sh --reset-offsets'. %s", errUnproven, feed.Topic, inKafka.Partition, inKafka.Next, doubt, advice)
 }
 
 const afterLoss = "a loss has been accepted, so the table may lack messages before the group's offset"

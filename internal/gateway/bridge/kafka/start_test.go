@@ -111,6 +111,7 @@ func TestWhereABridgeBeginsInSpecialCases(t *testing.T) {
 		o.Loss = 3
 		return o
 	}
+	trusting := with(func(f *schema.Feed) { f.Trusting = true })
 	partly := schema.Offsets{}.Restored().With(schema.Offset{Feed: feed, Position: schema.Position{Partition: 1, Next: 7}})
 	const refuses, mine, theirs = -2, "topic-id=id&table=mine", "topic-id=id&table=theirs"
 	for name, c := range map[string]struct {
@@ -119,6 +120,14 @@ func TestWhereABridgeBeginsInSpecialCases(t *testing.T) {
 		want, trusted int64
 	}{
 		"an operator has moved the group":            {own, "", 9, 9},
+		"a tool has moved it, and kept the metadata": {own, mine + "&next=7", 9, 9},
+		"the group was moved before a restore":       {own.Restored(), "", refuses, 9}, // B1191.
+		"and the copy is older than any bridge":      {schema.Offsets{Coverage: schema.OffsetsComplete}.Restored(), "", refuses, 9},
+		"and the copy has no offsets":                {schema.Offsets{}.Restored(), "", 9, 9},
+		"and the bridge always has the flag":         {trusting.Restored(), "", refuses, refuses},
+		"the group is moved back after a restore":    {schema.Offsets{}.With(schema.Offset{Feed: feed, Position: schema.Position{Next: 11}}).Restored(), "", 9, 9},
+		"a loss finds the flag given":                {afterLoss(trusting), mine, refuses, refuses}, // B1192.
+		"and the group is moved then":                {afterLoss(trusting), "", 9, 9},
 		"the table of offsets has been dropped":      {schema.Offsets{Coverage: schema.OffsetsComplete}, mine, refuses, 9},
 		"and the table began with some":              {own.Restored(), mine, refuses, 9},
 		"the offset has no topic ID":                 {schema.Offsets{}, "tern-8d1f6c0e", refuses, 9},
@@ -141,11 +150,21 @@ func TestWhereABridgeBeginsInSpecialCases(t *testing.T) {
 		"the group has written to a different table": {schema.Offsets{}, theirs, -1, -1},
 	} {
 		for trust, want := range map[bool]int64{false: c.want, true: c.trusted} {
-			start, _, err := starter{c.stored, "mine", trust}.startOf(feed, groupOffset{schema.Position{Next: 9}, c.metadata})
+			start, _, err := starter{c.stored, "mine", trust}.startOf(feed, groupOffset{schema.Position{Next: 9, Epoch: -1}, c.metadata})
 			if err != nil {
 				start.Next = refuses
 			}
 			testkit.Equal(t, fmt.Sprintf("the start if %s, with trust %v", name, trust), start.Next, want)
 		}
+	}
+}
+
+// B1193. A consumer commits no metadata either, but it gives the epoch of what it has read.
+func TestBugAnotherConsumersOffsetMovesNoBridge(t *testing.T) {
+	feed := schema.Feed{Topic: "fleet", TopicID: "id"}
+	none := schema.Offsets{Coverage: schema.OffsetsComplete}
+	for _, stored := range []schema.Offsets{none, none.With(schema.Offset{Feed: feed, Position: schema.Position{Next: 7}})} {
+		_, _, err := starter{stored, "mine", false}.startOf(feed, groupOffset{Position: schema.Position{Next: 9, Epoch: 0}})
+		testkit.Equal(t, "whether it refuses", errors.Is(err, errUnproven), true)
 	}
 }

@@ -1,0 +1,187 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/model/schema"
+)
+
+const (
+	// probesAtOnce may each hold a producer's batch.
+	probesAtOnce = 4
+	// Kafka takes these for timestamps that name a log's ends.
+	latestOffset, earliestOffset = -1, -2
+)
+
+// prober asks partitions' leaders about their logs. It has a client of its own, so that it does not queue behind the fetches that wait for messages.
+type prober struct {
+	client   *kgo.Client
+	inflater *inflater
+}
+
+// askLeaders calls ask for each partition that has a leader, and returns the failures.
+func askLeaders[T any](ctx context.Context, p prober, questions map[partition]T, ask func(context.Context, partition, T, partitionLog) error) map[partition]error {
+	if len(questions) == 0 {
+		return nil
+	}
+	partitions := slices.Collect(maps.Keys(questions))
+	leaders, err := p.leadersOf(ctx, partitions)
+	results := parallel.Map(probesAtOnce, partitions, func(at partition) error {
+		if err != nil {
+			return err
+		} else if leaders[at] == nil {
+			return kerr.LeaderNotAvailable
+		}
+		return ask(ctx, at, questions[at], leaders[at])
+	})
+	failures := map[partition]error{}
+	for i, err := range results {
+		if err != nil {
+			failures[partitions[i]] = err
+		}
+	}
+	return failures
+}
+
+func (p prober) leadersOf(ctx context.Context, partitions []partition) (map[partition]*leader, error) {
+	request, asked := kmsg.NewPtrMetadataRequest(), map[string]bool{}
+	for _, at := range partitions {
+		if !asked[at.topic] {
+			asked[at.topic], request.Topics = true, append(request.Topics, kmsg.MetadataRequestTopic{Topic: &at.topic})
+		}
+	}
+	answer, err := request.RequestWith(ctx, p.client)
+	if err != nil {
+		return nil, err
+	}
+	leaders, silent := map[partition]*leader{}, new(sync.Map)
+	for _, topic := range answer.Topics {
+		for _, part := range topic.Partitions {
+			if topic.Topic != nil && part.Leader >= 0 {
+				at := partition{*topic.Topic, part.Partition}
+				leaders[at] = &leader{prober: p, partition: at, topicID: topic.TopicID, broker: part.Leader, epoch: part.LeaderEpoch, silent: silent}
+			}
+		}
+	}
+	return leaders, nil
+}
+
+// leader implements partitionLog.
+type leader struct {
+	prober
+	partition
+	topicID       topicID
+	broker, epoch int32
+	silent        *sync.Map // The errors of the brokers that have not answered, by their IDs. Each is waited for once, and not for each partition.
+}
+
+var errNoPartition = errors.New("the broker's answer names no partition")
+
+func (l *leader) request(ctx context.Context, request kmsg.Request) (kmsg.Response, error) {
+	if err, isSilent := l.silent.Load(l.broker); isSilent {
+		return nil, err.(error)
+	}
+	answer, err := l.client.Broker(int(l.broker)).Request(ctx, request)
+	if err != nil {
+		l.silent.Store(l.broker, err)
+	}
+	return answer, err
+}
+
+func (l *leader) bounds(ctx context.Context) (start, end int64, err error) {
+	if start, err = l.offsetAt(ctx, earliestOffset); err == nil {
+		end, err = l.offsetAt(ctx, latestOffset)
+	}
+	return start, end, err
+}
+
+func (l *leader) offsetAt(ctx context.Context, timestamp int64) (int64, error) {
+	request, part := kmsg.NewPtrListOffsetsRequest(), kmsg.NewListOffsetsRequestTopicPartition()
+	part.Partition, part.Timestamp = l.number, timestamp
+	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: l.topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{part}}}
+	answer, err := l.request(ctx, request)
+	if err != nil {
+		return -1, err
+	}
+	for _, topic := range answer.(*kmsg.ListOffsetsResponse).Topics {
+		for _, part := range topic.Partitions {
+			return part.Offset, kerr.ErrorForCode(part.ErrorCode)
+		}
+	}
+	return -1, errNoPartition
+}
+
+// positionAt fetches one byte, for which a broker gives the whole batch that has the record.
+func (l *leader) positionAt(ctx context.Context, next int64) (schema.Position, error) {
+	lacking := schema.Position{Partition: l.number, Next: next, Epoch: -1}
+	if next <= 0 {
+		return lacking, nil
+	}
+	request, part := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
+	part.Partition, part.FetchOffset, part.PartitionMaxBytes = l.number, next-1, 1
+	request.MinBytes, request.MaxWaitMillis, request.SessionEpoch = 1, int32(fetchWait.Milliseconds()), -1
+	request.Topics = []kmsg.FetchRequestTopic{{Topic: l.topic, TopicID: l.topicID, Partitions: []kmsg.FetchRequestTopicPartition{part}}}
+	answer, err := l.request(ctx, request)
+	if err != nil {
+		return lacking, err
+	}
+	for _, topic := range answer.(*kmsg.FetchResponse).Topics {
+		for _, part := range topic.Partitions {
+			if err := kerr.ErrorForCode(part.ErrorCode); err != nil && !errors.Is(err, kerr.OffsetOutOfRange) && !errors.Is(err, kerr.CorruptMessage) {
+				return lacking, err
+			}
+			// A batch that cannot be read counts as lacking. It may be the one that an operator has skipped.
+			options := kgo.ProcessFetchPartitionOpts{KeepControlRecords: true, Offset: next - 1, Topic: l.topic, Partition: l.number}
+			if read, _ := kgo.ProcessFetchPartition(options, &part, l.inflater, nil); len(read.Records) > 0 && read.Records[0].Offset == next-1 {
+				return positionAfter(read.Records[0]), nil
+			}
+			return lacking, nil
+		}
+	}
+	return lacking, errNoPartition
+}
+
+func (l *leader) endOf(ctx context.Context, epoch int32) (end int64, isOver bool, _ error) {
+	request, part := kmsg.NewPtrOffsetForLeaderEpochRequest(), kmsg.NewOffsetForLeaderEpochRequestTopicPartition()
+	if offered, err := l.offers(ctx, request.Key(), 2); !offered { // Earlier versions do not say which epoch they answer for.
+		return -1, false, err
+	}
+	part.Partition, part.LeaderEpoch = l.number, epoch
+	request.ReplicaID = -1
+	request.Topics = []kmsg.OffsetForLeaderEpochRequestTopic{{Topic: l.topic, Partitions: []kmsg.OffsetForLeaderEpochRequestTopicPartition{part}}}
+	answer, err := l.request(ctx, request)
+	if err != nil {
+		return -1, false, err
+	}
+	for _, topic := range answer.(*kmsg.OffsetForLeaderEpochResponse).Topics {
+		for _, part := range topic.Partitions {
+			return part.EndOffset, epoch < l.epoch, kerr.ErrorForCode(part.ErrorCode)
+		}
+	}
+	return -1, false, errNoPartition
+}
+
+// offers reports whether the broker has a call, in a version or later. The protocol lets it lack any.
+func (l *leader) offers(ctx context.Context, key, version int16) (bool, error) {
+	request := kmsg.NewPtrApiVersionsRequest()
+	request.ClientSoftwareName, request.ClientSoftwareVersion = "tern", "0"
+	answer, err := l.request(ctx, request)
+	if err != nil {
+		return false, err
+	}
+	versions := answer.(*kmsg.ApiVersionsResponse)
+	if err := kerr.ErrorForCode(versions.ErrorCode); err != nil {
+		return false, fmt.Errorf("asking for the broker's calls: %w", err)
+	}
+	return slices.ContainsFunc(versions.ApiKeys, func(k kmsg.ApiVersionsResponseApiKey) bool { return k.ApiKey == key && k.MaxVersion >= version }), nil
+}
