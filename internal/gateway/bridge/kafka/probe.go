@@ -30,7 +30,9 @@ type prober struct {
 }
 
 // askLeaders calls ask for each partition that has a leader, and returns the failures.
-func askLeaders[T any](ctx context.Context, p prober, questions map[partition]T, ask func(context.Context, partition, T, partitionLog) error) map[partition]error {
+func askLeaders[T any](ctx context.Context, p prober, questions map[partition]T,
+	ask func(context.Context, partition, T, partitionLog) error,
+) map[partition]error {
 	if len(questions) == 0 {
 		return nil
 	}
@@ -135,20 +137,20 @@ func (l *leader) positionAt(ctx context.Context, next int64) (schema.Position, e
 	if err != nil {
 		return lacking, err
 	}
-	for _, topic := range answer.(*kmsg.FetchResponse).Topics {
-		for _, part := range topic.Partitions {
-			if err := kerr.ErrorForCode(part.ErrorCode); err != nil && !errors.Is(err, kerr.OffsetOutOfRange) && !errors.Is(err, kerr.CorruptMessage) {
-				return lacking, err
-			}
-			// A batch that cannot be read counts as lacking. It may be the one that an operator has skipped.
-			options := kgo.ProcessFetchPartitionOpts{KeepControlRecords: true, Offset: next - 1, Topic: l.topic, Partition: l.number}
-			if read, _ := kgo.ProcessFetchPartition(options, &part, l.inflater, nil); len(read.Records) > 0 && read.Records[0].Offset == next-1 {
-				return positionAfter(read.Records[0]), nil
-			}
-			return lacking, nil
-		}
+	topics := answer.(*kmsg.FetchResponse).Topics
+	if len(topics) == 0 || len(topics[0].Partitions) == 0 {
+		return lacking, errNoPartition
 	}
-	return lacking, errNoPartition
+	fetched := &topics[0].Partitions[0]
+	if err := kerr.ErrorForCode(fetched.ErrorCode); err != nil && !errors.Is(err, kerr.OffsetOutOfRange) && !errors.Is(err, kerr.CorruptMessage) {
+		return lacking, err
+	}
+	// A batch that cannot be read counts as lacking. It may be the one that an operator has skipped.
+	options := kgo.ProcessFetchPartitionOpts{KeepControlRecords: true, Offset: next - 1, Topic: l.topic, Partition: l.number}
+	if read, _ := kgo.ProcessFetchPartition(options, fetched, l.inflater, nil); len(read.Records) > 0 && read.Records[0].Offset == next-1 {
+		return positionAfter(read.Records[0]), nil
+	}
+	return lacking, nil
 }
 
 func (l *leader) endOf(ctx context.Context, epoch int32) (end int64, isOver bool, _ error) {

@@ -78,14 +78,16 @@ func (c claim) prove(ctx context.Context, log partitionLog) (_ schema.Position, 
 	}
 	isCut := epochEnd >= 0 && epochEnd < at.Next
 	switch {
-	case isCut && isOver && c.isOwn && epochEnd <= c.inKafka.Next: // A new leader lacks the last records, and Kafka itself says that the bridge had passed the others.
+	case isCut && isOver && c.isOwn && epochEnd <= c.inKafka.Next:
+		// A new leader lacks the last records, and Kafka itself says that the bridge had passed the others.
 		found, err = log.positionAt(ctx, epochEnd)
 		return found, start, err
 	case at.Next > end:
 		return at, start, c.wentBack(fmt.Sprint("the log ends at ", end))
 	case isCut || found.Sum != 0 && (at.Sum != 0 || at.Epoch >= 0 && found.Epoch != at.Epoch):
 		return at, start, c.wentBack("the message before that is not the one that the bridge has read")
-	case c.isOwn && c.inKafka.Next >= 0 && c.inKafka.Next < at.Next && c.inKafka.Epoch < at.Epoch: // A kill leaves the group's offset behind too, but in the same epoch.
+	case c.isOwn && c.inKafka.Next >= 0 && c.inKafka.Next < at.Next && c.inKafka.Epoch < at.Epoch:
+		// A kill leaves the group's offset behind too, but in the same epoch.
 		return at, start, c.wentBack(fmt.Sprintf("the group's offset in Kafka is %d, from an earlier leader, and no message can be compared", c.inKafka.Next))
 	case found.Sum == 0:
 		return at, start, nil
@@ -95,7 +97,8 @@ func (c claim) prove(ctx context.Context, log partitionLog) (_ schema.Position, 
 
 func (c claim) wentBack(sign string) error {
 	return fmt.Errorf("%w in %s, partition %d: its offset is %d, but %s. Kafka may have lost messages, or have been put back from a copy, "+
-		"so new messages may have old offsets\nMove the group to before the first of those, with 'kafka-consumer-groups.sh --reset-offsets' and --to-datetime or --to-offset",
+		"so new messages may have old offsets\n"+
+		"Move the group to before the first of those, with 'kafka-consumer-groups.sh --reset-offsets' and --to-datetime or --to-offset",
 		errUnproven, c.topic, c.at.Partition, c.at.Next, sign)
 }
 

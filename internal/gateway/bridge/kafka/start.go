@@ -127,7 +127,8 @@ func unmeant(feed schema.Feed, inKafka groupOffset, doubt string, isStanding boo
 		advice = "Once the bridge has run, you can move it on. The last bridge had --trust-offsets too, so that flag does not settle it"
 	}
 	return fmt.Errorf("%w in %s, partition %d: the group's offset has been set to %d, but %s\n"+
-		"Move the group to the table's offset with 'kafka-consumer-groups.sh --reset-offsets'. %s", errUnproven, feed.Topic, inKafka.Partition, inKafka.Next, doubt, advice)
+		"Move the group to the table's offset with 'kafka-consumer-groups.sh --reset-offsets'. %s",
+		errUnproven, feed.Topic, inKafka.Partition, inKafka.Next, doubt, advice)
 }
 
 const afterLoss = "a loss has been accepted, so the table may lack messages before the group's offset"
