@@ -212,6 +212,23 @@ func TestImagesOfAllDisksServeAsAfterARestart(t *testing.T) {
 	}
 }
 
+// B1260. A stream that is enabled after the start is sound.
+func TestBugAClusterThatStartsFromACopyEndsItsStreams(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	c.fill("t")
+	c.must("enabling the stream", c.tern("stream", "enable", "t"))
+	disks := []string{"master1", "store1", "store2", "store3"}
+	c.snapshot(disks...)
+	c.powerCut()
+	c.rollBack(disks...)
+	c.start(c.members...)
+	confirmCopy(c)
+	mustSay(c, "was started from a copy of its folders", "tail", "t", "--until-now")
+	c.must("enabling it again", c.within(timeout, func() error { return c.tern("stream", "enable", "t") }))
+	c.must("reading it", c.within(timeout, func() error { return c.tern("tail", "t", "--until-now") }))
+}
+
 // confirmCopy waits until the masters ask whether their copy of a cluster is meant, and says so.
 func confirmCopy(c *cluster) {
 	c.t.Helper()

@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
 	follow "github.com/terntables/tern/internal/client/replica"
 	"github.com/terntables/tern/internal/cluster/offsite"
@@ -461,6 +462,51 @@ func TestBugAReplicaIsCompleteUntilNoTimeAfterAWriteThatItLacks(t *testing.T) {
 		}
 		if lacked == 0 {
 			t.Error("the first window had the write")
+		}
+	})
+}
+
+// B1261. Consistency tokens and the time that a promotion prints go by what the follower has stored.
+func TestBugAReplicaThatIsCompleteBeyondAChangeOfSettingsHasThem(t *testing.T) {
+	withPair(t, func(p *pair, f *followerProcess) {
+		f.start()
+		p.settle()
+		f.kill()
+		_, err := client.Public.Inner(p.source.admin).AlterTable(p.source.within(serviceLimit), &wire.AlterTableRequest{Name: mirrored, MaxFuture: new(day)})
+		p.source.must(err)
+		changed := time.Now().UnixMicro()
+		for i := range 60 {
+			p.apply("a0", putAt("all", i))
+			time.Sleep(time.Second)
+		}
+		passed := false
+		defer p.second.Intercept(func(s world.Step) world.Fate {
+			if s.Host == f.hosts[1] && s.What == "advance-replica" && s.Begins && !passed {
+				record, _ := p.second.registry.Replica(p.second.ctx, mirrored)
+				table, _ := p.second.registry.Table(p.second.ctx, mirrored)
+				if passed = int64(record.Progress.Whole) > changed; passed && table.MaxFuture != day {
+					t.Errorf("the replica is complete for %d us after the change, and lacks it", int64(record.Progress.Whole)-changed)
+				}
+			}
+			return world.Proceed
+		})()
+		f.start()
+		p.settle()
+		time.Sleep(10 * time.Second)
+		testkit.Equal(t, "whether the replica has passed the change", passed, true)
+	})
+}
+
+func TestBugANewReplicaKnowsNothingOfItsSourcesDrops(t *testing.T) {
+	withPair(t, func(p *pair, f *followerProcess) {
+		p.apply("a0", putAt("all", 1))
+		backedUp := time.Now()
+		p.source.must(p.source.admin.DropRows(p.source.within(serviceLimit), mirrored, tern.Prefix([]byte("a"))))
+		f.start()
+		p.settle()
+		drops, err := p.second.admin.DropsSince(p.second.within(serviceLimit), mirrored, backedUp)
+		if p.second.must(err); len(drops) == 0 {
+			testkit.KnownBug(t, 1263)("a restore at the second site of an earlier backup would be told of no drop")
 		}
 	})
 }

@@ -193,6 +193,7 @@ func (p *pursuit) record(ctx context.Context) error {
 			at.Known = later[0].Version - 1
 		}
 		at.After, at.Rewind = at.Complete(), 0
+		r.Settings = g.table.Settings() // From now on the replica may be called complete beyond their change.
 	case !r.Families.Equal(g.table.Families):
 		return giveUp("the source's table %s has changed its families in a way that it has no record of: %s", p.Table, seedAgain)
 	default:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -129,6 +130,12 @@ func (g *guard) Vouch(id uint64) error {
 
 func (g *guard) FromBeforeALoss(id uint64) bool {
 	return registry.GenerationOf(id) < g.follower.last.Load().followed.Overruled.Generation
+}
+
+func (g *guard) FromBeforeACopy(id uint64) bool {
+	return slices.ContainsFunc(g.follower.last.Load().followed.Past, func(e timeline.Ended) bool {
+		return e.Copied && id <= registry.IDAt(e.Generation, kv.Revision(e.Last))
+	})
 }
 
 func (g *guard) CheckMasters(ctx context.Context) error {

@@ -39,6 +39,9 @@ type Continuity interface {
 	// FromBeforeALoss reports whether an ID was issued before a recovery with an accepted loss. Its records may be out of date.
 	FromBeforeALoss(id uint64) bool
 
+	// FromBeforeACopy reports whether an ID was issued before the cluster started from a copy of its folders. Its original may have gone further.
+	FromBeforeACopy(id uint64) bool
+
 	// CheckMasters fails unless the masters' records, read after the call, hold all that the node has seen.
 	CheckMasters(ctx context.Context) error
 
@@ -96,6 +99,7 @@ func (unguarded) Seen() wire.Seen                                           { re
 func (unguarded) CheckCaller(context.Context, uint64, string) error         { return nil }
 func (unguarded) Vouch(uint64) error                                        { return nil }
 func (unguarded) FromBeforeALoss(uint64) bool                               { return false }
+func (unguarded) FromBeforeACopy(uint64) bool                               { return false }
 func (unguarded) CheckMasters(context.Context) error                        { return nil }
 func (unguarded) LastStamp() timeline.Position                              { return timeline.Position{} }
 func (unguarded) CheckStamp(context.Context, timeline.Position) error       { return nil }

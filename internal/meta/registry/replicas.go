@@ -40,8 +40,8 @@ func (r *Registry) Replica(ctx context.Context, table string) (Replica, error) {
 
 // JudgeReplica breaks one whose rows may be later than its record.
 func (r *Registry) JudgeReplica(replica Replica) Replica {
-	if replica.ID != 0 && replica.Broken == "" && r.FromBeforeALoss(replica.ID) {
-		replica.Broken = "the masters were recovered from records that may have been out of date"
+	if replica.Broken == "" {
+		replica.Broken = r.mayHaveGoneBack(replica.ID)
 	}
 	return replica
 }

@@ -76,10 +76,22 @@ func (r *Registry) MirrorStreams(ctx context.Context) (*Mirror[Stream], error) {
 
 // judged breaks a stream whose record may lack generations, and whose logs may have lost their ends.
 func (r *Registry) judged(s Stream) Stream {
-	if s.ID != 0 && s.Broken == "" && r.FromBeforeALoss(uint64(s.ID)) {
-		s.Broken, s.Generations = "the masters were recovered from records that may have been out of date", nil
+	if why := r.mayHaveGoneBack(uint64(s.ID)); s.Broken == "" && why != "" {
+		s.Broken, s.Generations = why, nil
 	}
 	return s
+}
+
+// mayHaveGoneBack says why the cluster may have lost some of what it has done since it issued an ID. It returns "" if it has not, or for zero.
+func (r *Registry) mayHaveGoneBack(id uint64) string {
+	switch {
+	case id == 0:
+	case r.FromBeforeALoss(id):
+		return "the masters were recovered from records that may have been out of date"
+	case r.FromBeforeACopy(id):
+		return "the cluster was started from a copy of its folders, which may have been out of date"
+	}
+	return ""
 }
 
 // NewStreamID returns an ID that no stream has had.

@@ -74,7 +74,7 @@ var mutants = []mutant{
 	},
 	{
 		"keep a stream through a recovery from old records", "internal/meta/registry/streams.go",
-		"r.FromBeforeALoss(uint64(s.ID))", "false",
+		"r.mayHaveGoneBack(uint64(s.ID))", "r.mayHaveGoneBack(0)",
 		[]string{"TestAnAcceptedLossEndsEveryStreamWithAnError"},
 	},
 	{

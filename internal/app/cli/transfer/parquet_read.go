@@ -152,7 +152,7 @@ func (im *Import) readAsExport(columns []parquetColumn, isOwn bool) error {
 			c.appendJSON = appendAsItIs
 		}
 		if field := fieldNamed(c.name[0]); field >= 0 {
-			im.escapedColumns[field] = isOwn || !asItIs // Any other appendJSON adds the escapes itself.
+			im.escapedColumns[field] = isOwn && im.Escapes != Literal || !asItIs // Any other appendJSON adds the escapes itself.
 		}
 	}
 	if !slices.Equal(slices.Sorted(slices.Values(names)), slices.Sorted(slices.Values(fieldNames))) {

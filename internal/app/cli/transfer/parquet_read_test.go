@@ -58,3 +58,22 @@ func TestBugLargeParquetValuesAreTurnedIntoTextAFewAtATime(t *testing.T) {
 		t.Errorf("%d lines were written, and %d bytes at once", out.lines, out.largest)
 	}
 }
+
+// B1262.
+func TestBugALiteralImportOfParquetKeepsNoEscapesOfItsOwn(t *testing.T) {
+	type cell struct {
+		Key       [2]byte `parquet:"key"`
+		Family    string  `parquet:"family"`
+		Qualifier string  `parquet:"qualifier"`
+		Timestamp int64   `parquet:"timestamp,timestamp(microsecond)"`
+		Value     string  `parquet:"value,json"`
+	}
+	var stored bytes.Buffer
+	testkit.Check(t, parquet.Write(&stored, []cell{{[2]byte{'k', 0xff}, "f", `a\x41`, 1800000000000000, `"\n"`}}))
+	r := newRig(t)
+	im := &Import{Job: r.job("t", Parquet), Escapes: Literal}
+	lines, _, err := im.openParquet(bytes.NewReader(stored.Bytes()), int64(stored.Len()), new(atomic.Int64))
+	testkit.Check(t, err)
+	testkit.Check(t, im.Run(t.Context(), lines))
+	testkit.Equal(t, "the cells", strings.Join(r.cells("t"), ";"), "k\xff"+` f:a\x41@1800000000000000="\n"`)
+}
