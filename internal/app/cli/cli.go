@@ -6,6 +6,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
 	"runtime"
@@ -18,17 +19,20 @@ import (
 	"github.com/terntables/tern/internal/app/bench/demo"
 	"github.com/terntables/tern/internal/app/bench/scale"
 	"github.com/terntables/tern/internal/app/node"
+	"github.com/terntables/tern/internal/app/node/logqueue"
 )
 
 // Main runs the command line and returns the exit code.
 func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	context.AfterFunc(ctx, stop)   // A second signal ends the process at once.
+	log.SetOutput(logqueue.Stderr) // For the lines of libraries.
+	defer logqueue.Stderr.Flush()
 	root := newRoot()
 	root.SetArgs(args)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "tern:", explain(ctx, err)) // Package local looks for this prefix.
+		_, _ = fmt.Fprintln(logqueue.Stderr, "tern:", explain(ctx, err)) // Package local looks for this prefix.
 		if node.NeedsAPerson(err) {
 			return 3 // RestartPreventExitStatus in deploy/tern@.service.
 		}

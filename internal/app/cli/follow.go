@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/app/node/logqueue"
 )
 
 const sourceTokenVariable = "TERN_SOURCE_TOKEN"
@@ -70,7 +70,7 @@ It needs admin rights on the table here, and the right to follow it at the sourc
 				return err
 			}
 			defer from.Close()
-			err = c.Follow(ctx, args[0], from, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			err = c.Follow(ctx, args[0], from, logqueue.Stderr.Logger(logqueue.Text))
 			if cmd.Context().Err() != nil { // That is the usual way to stop it.
 				return nil
 			}

@@ -6,10 +6,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"slices"
 	"time"
 
@@ -20,6 +18,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/app/node/logqueue"
 	"github.com/terntables/tern/internal/base/budget"
 	"github.com/terntables/tern/internal/gateway/bridge"
 	"github.com/terntables/tern/internal/observe/metrics"
@@ -57,7 +56,7 @@ func (f *bridgeFlags) parse(table string, filters []string) (bridge.Options, err
 	m, _, err := f.mappingFlags.parse()
 	o := bridge.Options{
 		Table: table, Mapping: m, DeadLetters: cmp.Or(f.deadLetters, table+bridge.LettersSuffix), MaxBad: int(f.maxBad),
-		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Log: logqueue.Stderr.Logger(logqueue.Text),
 	}
 	switch {
 	case err != nil:

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os/signal"
 	"syscall"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/app/bench/demo"
 	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/app/node/logqueue"
 	"github.com/terntables/tern/internal/base/backoff"
 )
 
@@ -55,7 +55,7 @@ and by default with as many nodes as before.`,
 				return fmt.Errorf("a cluster cannot do without %s: ask for more than 0, or leave --%[1]s out", name)
 			}
 		}
-		o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		o.Log = logqueue.Stderr.Logger(logqueue.Text)
 		return up(cmd.Context(), cmd.OutOrStdout(), o, *demo)
 	}
 	return cmd
