@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
 
@@ -73,6 +74,9 @@ type fatalHook struct {
 func (h fatalHook) OnWrite(line *zapcore.CheckedEntry, fields []zapcore.Field) {
 	if cause := h.explain(line.Message, fields); cause != nil && h.config.Fatal != nil {
 		h.config.Fatal(cause)
+	}
+	if h.config.FlushLog != nil {
+		h.config.FlushLog()
 	}
 	h.otherwise.OnWrite(line, fields)
 }
@@ -140,4 +144,15 @@ func serveStatus(w http.ResponseWriter) { _, _ = io.WriteString(w, publishedStat
 func ownStatus() raft.Status {
 	status, _ := publishedStatus().(raft.Status)
 	return status
+}
+
+// fallSilent has the member send and take no message of Raft for a while. etcd has no other way for a leader
+// to step down, if no follower has all its entries.
+func fallSilent(server *etcdserver.EtcdServer, span time.Duration) {
+	server.PauseSending()
+	defer server.ResumeSending()
+	select {
+	case <-time.After(span):
+	case <-server.StoppingNotify():
+	}
 }

@@ -77,6 +77,8 @@ type MemberConfig struct {
 	Waiting func(why error)
 	// Fatal, if set, is called in place of etcd's panic when a full disk or an old folder has stopped it. It must end or replace the process.
 	Fatal func(why error)
+	// FlushLog, if not nil, is called before etcd ends the process for any other cause.
+	FlushLog func()
 
 	mustRejoin   bool  // A start from its own data has left it out of the quorum.
 	leaderMisses int   // How often this rejoin has found no leader.

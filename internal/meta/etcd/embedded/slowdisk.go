@@ -1,7 +1,9 @@
 package embedded
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -46,6 +48,7 @@ func (l lateness) successor(leader uint64) (best uint64, ok bool) {
 // handOverIfSlow runs until the member stops.
 func (m *Member) handOverIfSlow() {
 	server := m.etcd.Server
+	var waiting untaken
 	for self := uint64(server.MemberID()); ; {
 		late, before := lateness{}, raft.Status{}
 		for range samplesInARound {
@@ -54,9 +57,15 @@ func (m *Member) handOverIfSlow() {
 			case <-server.StopNotify():
 				return
 			}
-			if now := ownStatus(); now.ID == self { // Only a leader's has any progress.
-				late.add(before, now)
-				before = now
+			now := ownStatus()
+			if now.ID != self {
+				continue
+			}
+			late.add(before, now) // Only a leader's has any progress.
+			before = now
+			if waiting.add(now) {
+				cmp.Or(m.config.Log, slog.Default()).Warn("giving up the lead of etcd, since the other masters answer and take none of its entries: check that this machine's link carries large packets")
+				fallSilent(server, silentFor)
 			}
 		}
 		if other, ok := late.successor(self); ok && server.Lead() == self {
