@@ -118,6 +118,11 @@ var worksWithoutStores = []string{
 	string(monitor.GetOverview), string(monitor.GetHeat), string(monitor.GetEvents), string(monitor.GetTablets), string(wire.GetTop),
 }
 
+// showsCluster has the calls that say how the cluster is. A leader that has lost etcd does not know.
+var showsCluster = []string{
+	string(wire.GetStatus), string(wire.Check), string(wire.GetTop), string(monitor.GetOverview), string(monitor.GetHeat), string(monitor.GetTablets),
+}
+
 // awaitsFounding has the calls that would be answered wrongly, or undone, while a cluster has yet to get the records of an off-site point.
 var awaitsFounding = []string{
 	string(wire.CreateTable), string(wire.DropTable), string(wire.ListTables), string(wire.ClaimReplica),
@@ -131,6 +136,11 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 	part func(*leader) Part, f func(Part, context.Context, *Request) (*Reply, error),
 ) {
 	method.HandleLong(calls, func(ctx context.Context, request *Request) (_ *Reply, err error) {
+		if slices.Contains(showsCluster, string(method)) {
+			if err := m.explainWithoutEtcd(ctx); err != nil {
+				return nil, err
+			}
+		}
 		l := m.leading.Load()
 		if l == nil {
 			return nil, cmp.Or[error](m.hold.Refuse(request), errs.New(errs.NotServing, "%s is not the leading master", m.Name))
@@ -188,9 +198,11 @@ func (l *leader) explained(err error) error {
 
 func (l *leader) check(ctx context.Context, _ *rpc.None) (*wire.CheckReply, error) {
 	restoring := l.offsite.AwaitFoundingTables(ctx) != nil
+	damagedReads := l.serverMgr.DamagedReads()
 	reply, err := checker.Run(ctx, l.serverMgr, l.assigner, l.replicationMgr, l.time)
 	if err == nil {
 		l.alarms.damagedFiles.Store(int64(reply.Unreadable))
+		l.alarms.checkedReads.Store(damagedReads)
 	}
 	if err == nil && restoring {
 		reply.Problems = append(reply.Problems, "a restore from an off-site copy may have yet to make its tables: tern offsite status says more")

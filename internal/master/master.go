@@ -111,7 +111,8 @@ type Config struct {
 
 	Metrics prometheus.Registerer // May be nil.
 	Log     *slog.Logger
-	Ready   func() // If not nil, called once the master answers calls, leading or not.
+	// Ready, if not nil, is called once the master answers calls, leading or not. It is given a function that fails while the master cannot work.
+	Ready func(unless func() error)
 }
 
 // master is what outlives a term.
@@ -121,6 +122,7 @@ type master struct {
 	catalog *catalog.Client
 	late    *late.Guard
 	servers *registry.Mirror[registry.Server]
+	masters *registry.Mirror[registry.Leader]
 	meter   health.Meter
 	leading atomic.Pointer[leader]
 	fences  atomic.Int64 // Of servers that had not been told to stop, in all its terms.
@@ -129,14 +131,18 @@ type master struct {
 	doubt   atomic.Pointer[error] // Nil, or why the storage nodes did not vouch for the timeline when last asked.
 	notedIn timeline.ID           // The timeline in which Place was last recorded. Only notePlace uses it.
 	blindAt time.Time             // When it last resigned with errBlind or errSlow. It changes only between terms.
+
+	connected time.Time                      // When it first reached etcd.
+	lease     atomic.Pointer[registry.Lease] // The latest; nil before the first.
 }
 
 // leader is a master during one term.
 type leader struct {
 	*lead.Term
-	master *master
-	resign context.CancelCauseFunc
-	began  time.Time
+	master  *master
+	resign  context.CancelCauseFunc
+	began   time.Time
+	started time.Time // When its parts were.
 
 	time           *clustertime.Service
 	serverMgr      *servermgr.Manager
@@ -176,6 +182,7 @@ func Run(ctx context.Context, c Config) error {
 		}
 		return err
 	}
+	m.connected = time.Now()
 	m.handleCalls(&calls)
 	heartbeat.HandleReach(&calls, m.Pool)
 	heartbeat.Handle(&calls, &m.meter)
@@ -192,7 +199,7 @@ func Run(ctx context.Context, c Config) error {
 	running.Go(func() { m.watchTimeline(ctx) })
 	running.Go(func() { m.keepPlaceNoted(ctx) })
 	if c.Ready != nil {
-		c.Ready()
+		c.Ready(m.withoutEtcd)
 	}
 	for retry := new(backoff.Backoff); ; {
 		err := m.stand(ctx)
@@ -217,6 +224,7 @@ func (m *master) connect(ctx context.Context, calls *rpc.Server) error {
 		func() error { return m.notePlace(ctx) },
 		func() (err error) { m.files, err = files.NewClient(ctx, m.Registry, m.Pool, m.Log); return err },
 		func() error { return m.noteBoot(ctx) },
+		func() (err error) { m.masters, err = m.Registry.MirrorMasters(ctx); return err },
 		func() (err error) { m.catalog, err = catalog.NewClient(ctx, m.Registry, m.Pool); return err },
 		func() (err error) {
 			if m.servers, err = m.Registry.MirrorServers(ctx); err == nil {
@@ -315,6 +323,7 @@ func (m *master) stand(ctx context.Context) error {
 		return err
 	}
 	defer lease.Release()
+	m.lease.Store(lease)
 	ctx, resign := context.WithCancelCause(lease.Context())
 	defer resign(nil)
 	var wait time.Duration
@@ -411,7 +420,8 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 	})
 	l.Repeat("reading the settings", settingsEvery, l.readSettings)
 
-	l.allServed.Store(new(time.Now()))
+	l.started = time.Now()
+	l.allServed.Store(&l.started)
 	l.watcher = monitor.New(monitor.Config{
 		Term: l.AsLeader, Pool: l.Pool, Catalog: l.Catalog, Servers: servers.All, Pulse: l.serverMgr.TakePulse, Events: &l.master.events, Log: l.Log,
 		Status: func(ctx context.Context) (*wire.Status, error) { return l.statusWith(ctx, l.replicationMgr.Glance) },

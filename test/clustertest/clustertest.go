@@ -183,7 +183,11 @@ func (o Options) RunMaster(ctx context.Context, p Parts) error {
 		Serve: func(ctx context.Context, calls *rpc.Server) { calls.Serve(ctx, p.Listener) },
 		Name:  p.Name, Addr: p.Listener.Addr().String(), Registry: p.Registry, Pool: p.Pool, Notes: p.Notes, LeaseTTL: o.LeaseTTL,
 		CollectEvery: o.CollectEvery, LostAfter: o.LostAfter, BucketHold: o.BucketHold, SiftFrom: o.SiftFrom,
-		Clock: p.Clock, Log: p.Log, Ready: p.Ready,
+		Clock: p.Clock, Log: p.Log, Ready: func(func() error) {
+			if p.Ready != nil {
+				p.Ready()
+			}
+		},
 	})
 }
 

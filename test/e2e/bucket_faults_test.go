@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -254,4 +255,39 @@ func TestBugStatusIsBlindToTheBucket(t *testing.T) {
 	}
 	r.awaitProblem("no sound copy")
 	awaitNeed("what the check found is remembered", true)
+}
+
+// B1230.
+func TestBugStatusIsBlindToADamagedRead(t *testing.T) {
+	r, store := newBucketRig(t, local.Options{Servers: 1})
+	r.write(100)
+	r.must(r.client.Flush(r.ctx, rigTable))
+	objects := map[string][]byte{}
+	for path := range store.Files(".sorted") {
+		data, err := os.ReadFile(path)
+		r.must(errors.Join(err, os.WriteFile(path, bytes.Repeat([]byte{0xff}, len(data)), 0o600)))
+		objects[path] = data
+	}
+	r.kill("server-1") // Its cache has the files.
+	r.restart("server-1")
+	named := func() bool {
+		return strings.Contains(strings.Join(r.status().Needs, "\n"), "a read has found a file in the bucket damaged")
+	}
+	r.await("the status tells of a read that has failed", func() error {
+		reading, stop := context.WithTimeout(r.ctx, time.Second)
+		defer stop()
+		if err := r.readAll(reading); !named() {
+			return errors.Join(errors.New("the status does not"), err)
+		}
+		return nil
+	})
+	for path, data := range objects {
+		r.must(os.WriteFile(path, data, 0o600))
+	}
+	r.await("a check ends the note", func() error {
+		if _, err := r.client.Check(r.ctx); err != nil || named() {
+			return errors.Join(errors.New("the note may stay"), err)
+		}
+		return nil
+	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/terntables/tern/internal/app/node/bootstrap"
 	"github.com/terntables/tern/internal/app/node/datadir"
+	"github.com/terntables/tern/internal/app/node/logqueue"
 	"github.com/terntables/tern/internal/app/node/tuning"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
@@ -239,7 +240,7 @@ func (m *masterNode) serve(ctx context.Context, reg *registry.Registry, members 
 	c := m.config
 	return master.Run(ctx, master.Config{
 		Name: m.Name, Addr: m.addr, Registry: reg, Pool: m.pool, Members: members, Notes: notes, Keyring: m.tokens(),
-		LeaseTTL: c.LeaseTTL, CollectEvery: c.CollectEvery, LostAfter: c.LostAfter, Log: m.Log, Ready: m.ready,
+		LeaseTTL: c.LeaseTTL, CollectEvery: c.CollectEvery, LostAfter: c.LostAfter, Log: m.Log, Ready: m.readyUnless,
 		Metrics: m.metrics, Bucket: c.Bucket, Place: place, Clock: machineClock(),
 		Serve: func(ctx context.Context, calls *rpc.Server) {
 			m.serving.Store(calls)
@@ -291,6 +292,7 @@ func (m *masterNode) memberConfig(ctx context.Context, f *datadir.Folder) (_ emb
 	}
 	member.Waiting = m.reportWaits(*m.outdated)
 	member.Fatal = func(why error) { m.replaceProcess(ctx, why) }
+	member.FlushLog = logqueue.Stderr.Flush
 	member.Rejoining = func(ctx context.Context, others kv.Store) error {
 		err := mayCatchUp(ctx, registry.New(others), label, f.Path)
 		if err == nil {
@@ -309,8 +311,10 @@ func (m *masterNode) replaceProcess(ctx context.Context, why error) {
 	m.Log.Error("starting the process again", "why", why)
 	_ = backoff.Sleep(ctx, leastLife-time.Since(processBegan))
 	if program, err := os.Executable(); err == nil && ctx.Err() == nil {
+		logqueue.Stderr.Flush()
 		m.Log.Error("stopping", "why", execAgain(program))
 	}
+	logqueue.Stderr.Flush()
 	os.Exit(1)
 }
 

@@ -180,16 +180,12 @@ func (n *node) background(f func(context.Context)) (stop func()) {
 	return stop
 }
 
-func (n *node) ready() {
+// readyUnless says that the role has started. It is healthy whenever refusal returns nil.
+func (n *node) readyUnless(refusal func() error) {
+	n.refusal.Store(&refusal)
 	n.healthy.Store(true)
 	n.served.Store(true)
 	n.Log.Info("ready", "addr", n.addr, "http", n.HTTP)
-}
-
-// readyUnless is ready for a role that can run without serving.
-func (n *node) readyUnless(refusal func() error) {
-	n.refusal.Store(&refusal)
-	n.ready()
 }
 
 // dial returns a client of etcd, which lasts until the node closes.

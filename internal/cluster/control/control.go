@@ -119,6 +119,7 @@ type Report struct {
 	// volume that it has had to read, or those without which it cannot change a tablet of the catalog.
 	MissedStores  []string     `cbor:",omitempty"`
 	AvoidedStores []string     `cbor:",omitempty"` // As in files.Client.Avoided.
+	DamagedReads  int64        `cbor:",omitempty"` // As in files.Client.DamagedReads.
 	MissedBucket  BucketFaults `cbor:",omitzero"`
 	Quotas        quota.Usage  `cbor:",omitempty"`
 	// Unpublished says that its log is held for some batch of a change stream, which only a Round can end.

@@ -10,6 +10,7 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -37,6 +38,8 @@ const (
 	pausePerServer = 5 * time.Millisecond
 	// callTimeout is how long a frozen server may hold up an answer.
 	callTimeout = time.Second
+	// staleLooks is how many looks may fail before the last one is shown as out of date.
+	staleLooks = 15
 	// Moments is how many are kept at each scale.
 	Moments = 120
 	// repairsRest outlasts the pause between two rounds of one long repair.
@@ -72,12 +75,25 @@ type Watcher struct {
 
 // sight is all that is known after a look. It is never modified.
 type sight struct {
+	at         time.Time // When it ended.
 	status     *wire.Status
 	tables     map[ids.Table]string
 	recoveries []Recovery
 	mostOwed   int // During the present spell of repairs.
 	past       [len(scales)][]*moment
 	busiest    []top.Report // At each of the latest looks.
+}
+
+// current returns the status, which asks for a person once no look has succeeded for long.
+func (s *sight) current() *wire.Status {
+	if s.status == nil || time.Since(s.at) < staleLooks*pauseFor(len(s.status.Servers)) {
+		return s.status
+	}
+	stale := *s.status
+	stale.Notes, stale.Needs = slices.Clone(stale.Notes), slices.Clone(stale.Needs)
+	age := time.Since(s.at).Round(time.Second)
+	stale.Need(fmt.Sprintf("this view is %v old, since the master cannot take another: run tern status, and read the master's log", age))
+	return &stale
 }
 
 type moment struct {
@@ -139,6 +155,7 @@ func (w *Watcher) Look(ctx context.Context) (err error) {
 	}
 	w.announceStores(last.status, next.status)
 	next.recoveries, err = w.recoveries(ctx, replays)
+	next.at = time.Now()
 	w.sight.Store(next)
 	return err
 }
@@ -242,7 +259,7 @@ func (w *Watcher) announceStores(before, now *wire.Status) {
 
 // Measure reports on the whole cluster, as of the last look.
 func (w *Watcher) Measure(report metrics.Report) {
-	s := w.sight.Load().status
+	s := w.sight.Load().current()
 	if s == nil {
 		return
 	}

@@ -91,7 +91,7 @@ func (w *Watcher) Overview(_ context.Context, q *Query) (*Overview, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Overview{Status: s.status, TableNames: slices.Sorted(maps.Values(s.tables)), Recoveries: s.recoveries, MostOwed: s.mostOwed}
+	o := &Overview{Status: s.current(), TableNames: slices.Sorted(maps.Values(s.tables)), Recoveries: s.recoveries, MostOwed: s.mostOwed}
 	for _, m := range past {
 		o.Past = append(o.Past, m.Rates)
 	}

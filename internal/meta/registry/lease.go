@@ -28,6 +28,7 @@ type Lease struct {
 	store    kv.Store
 	after    func(time.Duration) <-chan time.Time // It is time.After, but in tests.
 	deadline atomic.Pointer[time.Time]
+	answered atomic.Pointer[time.Time] // When etcd last did, promptly or not.
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 }
@@ -45,6 +46,7 @@ func (r *Registry) newLease(ctx context.Context, ttl time.Duration, after func(t
 	}
 	l := &Lease{id: id, ttl: ttl, store: r.kv, after: after}
 	l.deadline.Store(&deadline)
+	l.answered.Store(new(time.Now()))
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	go l.renew()
 	return l, nil
@@ -93,7 +95,13 @@ func (l *Lease) renewOnce() bool {
 // with it expiry. The process's own pauses are left out: they may be all servers', and the master's judge sees to one that stalls alone.
 func (l *Lease) timed(call func() error) (prompt bool, _ error) {
 	answer := make(chan error, 1)
-	go func() { answer <- call() }()
+	go func() {
+		err := call()
+		if err == nil {
+			l.answered.Store(new(time.Now()))
+		}
+		answer <- err
+	}()
 	for range promptSteps {
 		select {
 		case err := <-answer:
@@ -123,6 +131,9 @@ func (l *Lease) Held() bool { return l.ctx.Err() == nil && time.Now().Before(*l.
 
 // Overdue reports whether the last renewal has run out, whether or not the lease has ended.
 func (l *Lease) Overdue() bool { return !time.Now().Before(*l.deadline.Load()) }
+
+// Unanswered reports whether etcd has not answered at all for as long as the lease lasts. Unlike Overdue, it is false if etcd is merely slow.
+func (l *Lease) Unanswered() bool { return time.Since(*l.answered.Load()) >= l.ttl }
 
 // Release gives the lease up, so that nobody has to wait for it to run out.
 func (l *Lease) Release() {

@@ -46,6 +46,8 @@ type Client struct {
 	openBucket   func() (*Bucket, error) // Once bucketURL has one.
 	waitingCalls atomic.Int32            // See WithBucketLimit.
 	offsite      offsiteStores
+
+	damagedReads atomic.Int64
 }
 
 // NewClient returns a client that works until ctx ends.

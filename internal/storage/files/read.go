@@ -25,7 +25,11 @@ func (c *Client) ReadAt(ctx context.Context, f ids.File, off int64, p []byte, ve
 		if err != nil {
 			return err
 		}
-		return c.withinBucketLimit(ctx, func() error { return store.ReadAt(ctx, name, off, p, verify) })
+		err = c.withinBucketLimit(ctx, func() error { return store.ReadAt(ctx, name, off, p, verify) })
+		if errs.Is(err, errs.Corrupt) {
+			c.damagedReads.Add(1)
+		}
+		return err
 	}
 	volume, err := c.Volume(ctx, f.Volume)
 	if err != nil {
@@ -33,6 +37,9 @@ func (c *Client) ReadAt(ctx context.Context, f ids.File, off int64, p []byte, ve
 	}
 	return c.startRead(ctx, volume.Keepers(), storefmt.Sorted(f), off, len(p)).Finish(p, verify)
 }
+
+// DamagedReads counts those of ReadAt that have found a file in the bucket damaged or missing. No storage node tells of such a file.
+func (c *Client) DamagedReads() int64 { return c.damagedReads.Load() }
 
 // StartedRead is a ReadAt under way. One of its methods must be called, once.
 type StartedRead = interface {

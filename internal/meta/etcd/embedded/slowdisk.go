@@ -64,7 +64,8 @@ func (m *Member) handOverIfSlow() {
 			late.add(before, now) // Only a leader's has any progress.
 			before = now
 			if waiting.add(now) {
-				cmp.Or(m.config.Log, slog.Default()).Warn("giving up the lead of etcd, since the other masters answer and take none of its entries: check that this machine's link carries large packets")
+				cmp.Or(m.config.Log, slog.Default()).Warn("giving up the lead of etcd: check that this machine's link carries large packets",
+					"why", "the other masters answer, and take none of its entries")
 				fallSilent(server, silentFor)
 			}
 		}
