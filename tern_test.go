@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -302,6 +303,18 @@ func TestWhatIsTooLargeToHoldIsRefused(t *testing.T) {
 		huge := Batch{cells: sink.held, entries: []int{1}}
 		if err := table.Write(t.Context(), &huge); !errors.Is(err, ErrInvalid) {
 			t.Errorf("a batch of 5 GiB: %v", err)
+		}
+	})
+}
+
+func TestBugALongKeyCountsOnceForEachCellOfAWrite(t *testing.T) {
+	inFake(t, func(t *testing.T, _ *wiretest.Cluster, table *Table) {
+		var puts []Mutation
+		for i := range 70_000 {
+			puts = append(puts, Put("f", fmt.Append(nil, i), 0, nil))
+		}
+		if err := table.Apply(t.Context(), []byte(strings.Repeat("k", 4096)), puts...); err != nil {
+			testkit.KnownBug(t, 1140)("a write of about 1 MB is refused: %.100s", strings.ReplaceAll(err.Error(), "k", ""))
 		}
 	})
 }

@@ -62,7 +62,7 @@ func (f *mappingFlags) parse() (*mapping.Mapping, mapping.Times, error) {
 		}
 		return m, times, err
 	}
-	for _, name := range []string{"time", "family", "keep-case", "lower-case", "max-bad"} {
+	for _, name := range []string{"time", "family", "keep-case", "lower-case"} {
 		if f.cmd.Flags().Changed(name) {
 			return nil, times, errors.New("--" + name + " needs a template for the rows' keys, such as --key '{device}#{time}'")
 		}

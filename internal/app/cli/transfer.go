@@ -97,9 +97,9 @@ or an export ends in the middle of a line, which is not written.`,
 		if m != nil && *when != "" {
 			m.SetStamped()
 		}
-		im := &transfer.Import{Job: job, Times: times, Timestamp: timestamp, Decimal: *decimal, AllData: *allData, Force: *force}
+		im := &transfer.Import{Job: job, Times: times, Timestamp: timestamp, Decimal: *decimal, AllData: *allData, Force: *force, MaxBad: int64(flags.maxBad)}
 		if m != nil {
-			im.Readings = &transfer.Readings{Mapping: m, MaxBad: int64(flags.maxBad)}
+			im.Readings = &transfer.Readings{Mapping: m}
 		}
 		switch {
 		case m != nil && m.TimeField() != "" && *when != "":

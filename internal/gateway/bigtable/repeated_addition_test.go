@@ -18,6 +18,7 @@ import (
 	pb "cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -217,5 +218,20 @@ func TestBugAConditionalWriteThatItsClientWouldRepeatIsRefused(t *testing.T) {
 		method, req := request(t, "CheckAndMutateRow", fmt.Sprintf(`table_name:T row_key:%q false_mutations{set_cell{family_name:"f" timestamp_micros:%d}}`, row, c.timestamp))
 		wantCode(t, row, u.conn.Invoke(c.ctx, method, req, new(pb.CheckAndMutateRowResponse)), c.want)
 		testkit.Equal(t, "whether "+row+" is written", len(must(u.data.Open("t").ReadRow(t.Context(), row))(t)) > 0, c.want == codes.OK)
+	}
+}
+
+// Python's data client writes its name into a default that the generated one shares.
+func TestBugAGeneratedClientBesideADataClientAddsTwice(t *testing.T) {
+	u := serveOver(t, rpc.TCP{}, clustertest.Start(t, clustertest.Options{}).Seeds())
+	createAggregates(t, u)
+	conn := must(grpc.NewClient(u.conn.Target(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUserAgent("grpc-python/1.76.0")))(t)
+	defer func() { _ = conn.Close() }()
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "x-goog-api-client", "gl-python/3.11.7 gapic/2.52.0 gccl/2.52.0-data")
+	method, req := request(t, "MutateRow", "table_name:T "+addOne("a", "sum"))
+	testkit.Check(t, conn.Invoke(ctx, method, req, new(pb.MutateRowResponse)))
+	_ = conn.Invoke(ctx, method, req, new(pb.MutateRowResponse)) // The retry, as if that answer had been lost.
+	if sum := sumOf(t, u, "a"); sum != 1 {
+		testkit.KnownBug(t, 1113)("the sum is %d", sum)
 	}
 }

@@ -234,3 +234,10 @@ func BenchmarkMapJSON(b *testing.B) {
 	}
 	testkit.Check(b, err)
 }
+
+func TestBugALongArrayUnderALongPathIsRefused(t *testing.T) {
+	line := `{"telemetry":{"gearbox_vibration":{"accelerometer_x_axis":{"spectrum_amplitudes":[` + strings.Repeat("1,", 4095) + `1]}}}}`
+	if fields, err := new(JSON).AppendFields(nil, []byte(line)); len(fields) != 4096 {
+		testkit.KnownBug(t, 1146)("it has %d fields: %v", len(fields), err)
+	}
+}

@@ -96,3 +96,14 @@ func TestBugFilesThatHaveLostTheirFirstAreToldWhereTheirProgressIs(t *testing.T)
 	s.paths = s.paths[1:]
 	s.mustFailWith("add --progress-file " + kept)
 }
+
+func TestBugAFinishedFileThatIsWrittenAgainUndoesADelete(t *testing.T) {
+	s := newFileSet(t, "a,1,2,3,4\n", "b,1800000000s,1\n")
+	s.mustFailWith("bad lines")
+	testkit.Check(t, s.client.Table("t").Apply(t.Context(), []byte("b"), tern.DeleteRow()))
+	s.write(0, "a,1800000000s,1\nc,1800000000s,1\n")
+	testkit.Check(t, s.run())
+	if cells := s.cells("t"); len(cells) != 2 {
+		testkit.KnownBug(t, 1256)("the table has %q", cells)
+	}
+}

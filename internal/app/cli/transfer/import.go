@@ -54,6 +54,8 @@ type Import struct {
 	Decimal string
 	// AllData takes no CSV line for totals or another header.
 	AllData bool
+	// MaxBad, unless it is zero, stops the import at so many bad lines in a row.
+	MaxBad int64
 	// Force resumes though what the earlier run wrote may have been dropped, or what it left out is no longer bad.
 	Force bool
 	// Stream makes ServerTime mean the time at which each line is read.
@@ -76,6 +78,7 @@ type Import struct {
 	turn   *turn        // Nil unless it is one of Files.
 	finish func() error // Unless it is nil, it is called once all is written, before the progress file goes.
 	noted  bool         // OnNote has had a note of the mapping.
+	badRun int64        // How many lines in a row have been bad.
 	badCRC uint32       // Of the numbers of BadLines.
 
 	escapedColumns [valueField + 1]bool // Of a Parquet file, by fieldNames: those that are bytes, or that an export wrote.
@@ -395,6 +398,7 @@ var (
 	errMended      = errors.New("the earlier run left out other lines than the table refuses now")
 	errInterrupted = errors.New("the import stopped before the end of its input")
 	errAllBad      = errors.New("all lines so far are bad, so nothing was imported: mend the flags or, to go on regardless, give --max-bad 0")
+	errBadRun      = errors.New("too many lines in a row are bad: mend them or, to go on regardless, give --max-bad 0")
 	errUnwritten   = errors.New("some lines that had been read were still not written")
 )
 
@@ -465,12 +469,15 @@ func (r *course) take(ctx context.Context, c *chunk) error {
 		c.lines = r.lines
 		return r.take(ctx, c)
 	}
-	r.lines = c.lines
 	cells, expired := c.count()
 	r.goodCells += cells
-	if err := r.report(c, r.goodCells > 0); err != nil {
-		return err
+	if tooMany := r.report(c, r.passed); tooMany && r.goodCells == 0 {
+		return errAllBad
+	} else if tooMany {
+		c.err, c.lines = errBadRun, r.lines
+		return r.stopAt(ctx, c)
 	}
+	r.lines = c.lines
 	if err := r.turn.await(ctx, &c.entries); err != nil {
 		return err
 	}
@@ -520,14 +527,17 @@ func (r *course) stopAt(ctx context.Context, c *chunk) error {
 }
 
 // report tells of a chunk's bad lines. Those that are bad for an earlier line's sake are told of together.
-// It returns errAllBad if there are too many, and neither this chunk nor an earlier one has a good line.
-func (im *Import) report(c *chunk, anyGood bool) error {
+// If it may stop, it does so at MaxBad in a row.
+func (im *Import) report(c *chunk, mayStop bool) (stopped bool) {
 	if c.note != "" && !im.noted {
 		im.noted = true
 		im.OnNote(c.note)
 	}
 	for i := 0; i < len(c.records); i++ {
 		l := &c.records[i]
+		if l.why == nil {
+			im.badRun = 0
+		}
 		if l.why == nil || l.passedOver() {
 			continue
 		}
@@ -539,15 +549,16 @@ func (im *Import) report(c *chunk, anyGood bool) error {
 			im.countBad(&c.records[i])
 		}
 		im.OnBad(l.first, last, l.why)
-		if r := im.Readings; !anyGood && r != nil && r.MaxBad > 0 && im.BadLines.Load() >= r.MaxBad && !schema.IsTooFarAhead(l.why) {
-			return errAllBad
+		if mayStop && im.MaxBad > 0 && im.badRun >= im.MaxBad && !schema.IsTooFarAhead(l.why) {
+			return true
 		}
 	}
 	im.Bytes.Store(c.bytes)
-	return nil
+	return false
 }
 
 func (im *Import) countBad(l *line) {
 	im.BadLines.Add(l.last - l.first + 1)
+	im.badRun += l.last - l.first + 1
 	im.badCRC = crc32.Update(im.badCRC, crc32.IEEETable, binary.BigEndian.AppendUint64(nil, uint64(l.first)))
 }

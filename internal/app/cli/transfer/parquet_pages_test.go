@@ -15,10 +15,15 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
 func parquetReadings(file []byte) (string, error) {
-	lines, _, err := (&Import{Readings: new(Readings)}).openParquet(bytes.NewReader(file), int64(len(file)), new(atomic.Int64))
+	m, err := mapping.New("{id}", "", "", mapping.Times{})
+	if err != nil {
+		return "", err
+	}
+	lines, _, err := (&Import{Readings: &Readings{Mapping: m}}).openParquet(bytes.NewReader(file), int64(len(file)), new(atomic.Int64))
 	if err != nil {
 		return "", err
 	}

@@ -9,25 +9,31 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/terntables/tern/internal/base/testkit"
 )
+
+func withFooter(t *testing.T, sound []byte, change func(*format.FileMetaData)) []byte {
+	file, err := parquet.OpenFile(bytes.NewReader(sound), int64(len(sound)))
+	testkit.Check(t, err)
+	change(file.Metadata())
+	footer, err := thrift.Marshal(new(thrift.CompactProtocol), file.Metadata())
+	testkit.Check(t, err)
+	end := len(sound) - 8
+	end -= int(binary.LittleEndian.Uint32(sound[end:]))
+	return append(binary.LittleEndian.AppendUint32(append(sound[:end:end], footer...), uint32(len(footer))), "PAR1"...)
+}
 
 // B1119.
 func TestBugAParquetTypeThatTheLibraryDropsIsRefused(t *testing.T) {
 	type pump struct{ Serviced [12]byte }
 	var sound bytes.Buffer
 	testkit.Check(t, parquet.Write(&sound, []pump{{}}))
-	file, err := parquet.OpenFile(bytes.NewReader(sound.Bytes()), int64(sound.Len()))
-	testkit.Check(t, err)
-	footer := file.Metadata()
-	footer.Schema[1].LogicalType = *parquet.Timestamp(parquet.Microsecond).Type().LogicalType()
-	encoded, err := thrift.Marshal(new(thrift.CompactProtocol), footer)
-	testkit.Check(t, err)
-	end := sound.Len() - 8
-	end -= int(binary.LittleEndian.Uint32(sound.Bytes()[end:]))
-	annotated := binary.LittleEndian.AppendUint32(append(sound.Bytes()[:end], encoded...), uint32(len(encoded)))
-	if text, err := parquetReadings(append(annotated, "PAR1"...)); err == nil || !strings.Contains(err.Error(), "column Serviced has the type TIMESTAMP") {
+	file := withFooter(t, sound.Bytes(), func(footer *format.FileMetaData) {
+		footer.Schema[1].LogicalType = *parquet.Timestamp(parquet.Microsecond).Type().LogicalType()
+	})
+	if text, err := parquetReadings(file); err == nil || !strings.Contains(err.Error(), "column Serviced has the type TIMESTAMP") {
 		t.Errorf("got %q, %v", text, err)
 	}
 }
@@ -76,4 +82,10 @@ func TestBugALiteralImportOfParquetKeepsNoEscapesOfItsOwn(t *testing.T) {
 	testkit.Check(t, err)
 	testkit.Check(t, im.Run(t.Context(), lines))
 	testkit.Equal(t, "the cells", strings.Join(r.cells("t"), ";"), "k\xff"+` f:a\x41@1800000000000000="\n"`)
+}
+
+func TestBugLongParquetValuesOfAFixedLengthAreCalledDamaged(t *testing.T) {
+	if _, err := parquetReadings(contentOf(t, "testdata/long-fixed.parquet")); err != nil {
+		testkit.KnownBug(t, 1145)("%v", err)
+	}
 }

@@ -35,9 +35,13 @@ func (im *Import) Preview(ctx context.Context, in io.Reader, records int64, show
 		if c.tooOld != nil {
 			return c.tooOld
 		}
-		order.judge(&c.entries)
-		if err := im.report(c, shown > 0); err != nil {
-			return err
+		if order.judge(&c.entries); order.marks.unread != nil {
+			return order.marks.unread
+		}
+		if tooMany := im.report(c, true); tooMany && shown == 0 {
+			return errAllBad
+		} else if tooMany {
+			return errBadRun
 		}
 		for l := range c.good { // There is one at most.
 			shown++

@@ -18,8 +18,6 @@ import (
 // Readings says how to import a file of ordinary records, which knows nothing of keys and families.
 type Readings struct {
 	Mapping *mapping.Mapping
-	// MaxBad, unless it is zero, stops an import whose first so many lines are all bad.
-	MaxBad int64
 }
 
 // putReading puts the cells of the fields in hand, and returns their key.

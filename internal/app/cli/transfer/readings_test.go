@@ -121,11 +121,25 @@ func TestAnImportWhoseLinesAreAllBadStopsEarly(t *testing.T) {
 	r := newRig(t)
 	const lines = 100_000
 	im, _ := r.readings("t", CSV, "{device}#{time}")
-	im.Readings.MaxBad = 10
+	im.MaxBad = 10
 	err := r.importFile(im, "in", []byte("device,time,v\n"+strings.Repeat("a,1799398800,1\n", lines)))
 	if _, statErr := os.Stat(im.ProgressFile); !errors.Is(err, errAllBad) || im.BadLines.Load() != 10 || statErr == nil {
 		t.Errorf("after %d bad lines: %v; the progress file: %v", im.BadLines.Load(), err, statErr)
 	}
+}
+
+// B1144.
+func TestBugARunOfBadLinesStopsAnyImportWhichCanGoOn(t *testing.T) {
+	r := newRig(t)
+	text := "key,f:v\na,1\n" + strings.Repeat("bad,1,2\n", 9) + "b,1\n" + strings.Repeat("bad,1,2\n", 30) + "c,1\n"
+	job := r.job("t", CSV)
+	if bad, err := r.importText(&Import{Job: job, MaxBad: 10}, text); len(bad) != 19 || !errors.Is(err, errBadRun) {
+		t.Fatalf("after %d bad lines: %v", len(bad), err)
+	}
+	job.Resume = true
+	bad, err := r.importText(&Import{Job: job}, text)
+	testkit.Check(t, err)
+	testkit.Equal(t, "the bad lines and the cells", [2]int{len(bad), len(r.cells("t"))}, [2]int{39, 3})
 }
 
 func TestReadingsWithoutATimeAreAllKept(t *testing.T) {

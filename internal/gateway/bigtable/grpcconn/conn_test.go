@@ -205,14 +205,15 @@ func TestACallerThatBreaksTheProtocolIsToldSo(t *testing.T) {
 		send func(rawCaller)
 		want string
 	}{
-		"another content":  {func(c rawCaller) { c.open(1, "content-type", "text/html") }, "status 3"},
-		"another method":   {func(c rawCaller) { c.open(1, ":method", "GET") }, "status 13"},
-		"a bad timeout":    {func(c rawCaller) { c.open(1, "grpc-timeout", "-1S") }, "status 13"},
-		"long headers":     {func(c rawCaller) { c.open(1, "x", strings.Repeat("a", MaxHeaderBytes)) }, "reset FRAME_SIZE_ERROR"},
-		"an even stream":   {func(c rawCaller) { c.open(2) }, "gone PROTOCOL_ERROR"},
-		"an old stream":    {func(c rawCaller) { c.open(3); c.open(1) }, "gone PROTOCOL_ERROR"},
-		"too wide":         {func(c rawCaller) { _ = c.WriteWindowUpdate(0, maxWindowBytes) }, "gone FLOW_CONTROL_ERROR"},
-		"data past an end": {func(c rawCaller) { c.open(1); _ = c.WriteData(1, true, nil); _ = c.WriteData(1, true, nil) }, "reset STREAM_CLOSED"},
+		"another content":         {func(c rawCaller) { c.open(1, "content-type", "text/html") }, "status 3"},
+		"another method":          {func(c rawCaller) { c.open(1, ":method", "GET") }, "status 13"},
+		"a bad timeout":           {func(c rawCaller) { c.open(1, "grpc-timeout", "-1S") }, "status 13"},
+		"long headers":            {func(c rawCaller) { c.open(1, "x", strings.Repeat("a", MaxHeaderBytes)) }, "reset FRAME_SIZE_ERROR"},
+		"one long header (B1149)": {func(c rawCaller) { c.open(1, "x", strings.Repeat("a", MaxHeaderBytes+1000)) }, "reset FRAME_SIZE_ERROR"},
+		"an even stream":          {func(c rawCaller) { c.open(2) }, "gone PROTOCOL_ERROR"},
+		"an old stream":           {func(c rawCaller) { c.open(3); c.open(1) }, "gone PROTOCOL_ERROR"},
+		"too wide":                {func(c rawCaller) { _ = c.WriteWindowUpdate(0, maxWindowBytes) }, "gone FLOW_CONTROL_ERROR"},
+		"data past an end":        {func(c rawCaller) { c.open(1); _ = c.WriteData(1, true, nil); _ = c.WriteData(1, true, nil) }, "reset STREAM_CLOSED"},
 		"endless headers": {func(c rawCaller) {
 			_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1})
 			for range maxBlockBytes / frameHeaderBytes {
@@ -244,6 +245,23 @@ func TestACallerThatBreaksTheProtocolIsToldSo(t *testing.T) {
 			testkit.Equal(t, name, got, c.want)
 		})
 	}
+}
+
+// B1148. The first call leaves an entry in the table. The second is malformed, so that it gets a status at once.
+func TestBugHeadersMayBeginWithTwoChangesOfTheTablesSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := greet(t, (&echo{delay: time.Hour}).start(t))
+		var block bytes.Buffer
+		encoder := hpack.NewEncoder(&block)
+		for _, id := range []uint32{1, 3} {
+			testkit.Check(t, encoder.WriteField(hpack.HeaderField{Name: "content-type", Value: "text/html"}))
+			testkit.Check(t, caller.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Next(frameBytes), EndHeaders: true, EndStream: true}))
+			_, got := caller.outcome()
+			testkit.Equal(t, "the end of the call", got, "status 3")
+			encoder.SetMaxDynamicTableSize(1000)
+			encoder.SetMaxDynamicTableSize(tableBytes)
+		}
+	})
 }
 
 func TestPaddingAndAWindowOpenedBySettingsLoseNothing(t *testing.T) {

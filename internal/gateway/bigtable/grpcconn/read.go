@@ -35,7 +35,7 @@ func (c *Conn) Serve() {
 	r.framer.SetReuseFrames()
 	r.framer.SetMaxReadFrameSize(frameBytes)
 	r.decoder = hpack.NewDecoder(tableBytes, r.headers.add)
-	r.decoder.SetMaxStringLength(MaxHeaderBytes)
+	r.decoder.SetMaxStringLength(2 * maxBlockBytes) // No string of a block unpacks to more.
 
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(in, preface); err != nil || string(preface) != http2.ClientPreface {
@@ -136,8 +136,15 @@ func (r *reader) act(frame http2.Frame) error {
 
 func (r *reader) onHeaders(fragment []byte, last bool) error {
 	b := &r.headers
+	first := b.encoded == 0
 	if b.encoded += frameHeaderBytes + len(fragment); b.encoded > maxBlockBytes {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	if n := sizeUpdateBytes(fragment); first && n > 0 { // A block may begin with two, and the decoder takes one for each.
+		if _, err := r.decoder.Write(fragment[:n]); err != nil || r.decoder.Close() != nil {
+			return http2.ConnectionError(http2.ErrCodeCompression)
+		}
+		fragment = fragment[n:]
 	}
 	if _, err := r.decoder.Write(fragment); err != nil || last && r.decoder.Close() != nil {
 		return http2.ConnectionError(http2.ErrCodeCompression)
@@ -150,6 +157,21 @@ func (r *reader) onHeaders(fragment []byte, last bool) error {
 		r.handler.Begin(s)
 	}
 	return err
+}
+
+// sizeUpdateBytes returns the length of the change of HPACK's table size with which a fragment begins, or zero.
+func sizeUpdateBytes(fragment []byte) int {
+	const kind, sizeUpdate, prefix = 0xe0, 0x20, 0x1f
+	if len(fragment) == 0 || fragment[0]&kind != sizeUpdate {
+		return 0
+	}
+	if fragment[0]&prefix != prefix {
+		return 1
+	}
+	if _, n := binary.Uvarint(fragment[1:]); n > 0 {
+		return 1 + n
+	}
+	return 0
 }
 
 // open returns no stream if it has refused the call.
