@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -115,4 +116,16 @@ func TestRemoveSparesAnotherLink(t *testing.T) {
 		t.Fatalf("left %v", entries)
 	}
 	check(t, f.Remove("two"), f.Close())
+}
+
+// B1147
+func TestBugAnInterruptedCallIsTakenForAFailure(t *testing.T) {
+	answers := []error{syscall.EINTR, syscall.EINTR, syscall.EIO, nil}
+	err := uninterrupted(func() (err error) {
+		err, answers = answers[0], answers[1:]
+		return err
+	})
+	if !errors.Is(err, syscall.EIO) {
+		t.Errorf("two interruptions and then a failure give %v", err)
+	}
 }

@@ -77,15 +77,21 @@ func (f *folder) at(op, name string, call func(dir int) error) error {
 	if err != nil {
 		return err
 	}
-	closed := raw.Control(func(dir uintptr) {
-		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-			err = call(int(dir))
-		}
-	})
+	closed := raw.Control(func(dir uintptr) { err = uninterrupted(func() error { return call(int(dir)) }) })
 	if err = cmp.Or(closed, err); err != nil {
 		return &fs.PathError{Op: op, Path: filepath.Join(f.path, name), Err: err}
 	}
 	return nil
+}
+
+// uninterrupted makes a system call again if a signal has ended it. Some file systems let that happen in spite of SA_RESTART.
+// After any other error a sync must not be repeated: the kernel may have dropped the pages.
+func uninterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
 }
 
 func (f *folder) Rename(from, to string) error {
