@@ -239,6 +239,9 @@ func (r *hedgedRead) take(a answer, p []byte, verify func([]byte) error) bool {
 		}
 		return true
 	}
+	if a.node.Unconfirmed() { // Its own disk may only be unmounted.
+		r.kind, err = errs.Unreachable, fmt.Errorf("%w, but its folder is unconfirmed", err)
+	}
 	if a.err == nil && !r.name.Segment {
 		r.client.mend(a.node, r.nodes, r.name, err)
 	}

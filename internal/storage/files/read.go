@@ -17,7 +17,7 @@ const mendTimeout = 10 * time.Minute
 
 // ReadAt fills p from a sorted file, with bytes that verify accepts. It calls
 // verify, in the caller's goroutine, on p once for each copy that it tries. The
-// error is errs.Corrupt if every copy is damaged or missing, and otherwise
+// error is errs.Corrupt if every copy is damaged or missing on a confirmed folder, and otherwise
 // errs.Unreachable, or that of WithBucketLimit.
 func (c *Client) ReadAt(ctx context.Context, f ids.File, off int64, p []byte, verify func([]byte) error) error {
 	if f.Volume.InBucket() {
