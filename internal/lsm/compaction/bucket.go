@@ -83,16 +83,12 @@ func PlanTiering(c tablet.Contents, horizon, now int64) (t Tiering) {
 	}
 	unsettled := w.unsettled(horizon, now)
 	for i := range c.Slices {
-		stays := c.Slices[i].InBucket() || slices.Contains(unsettled, i) || takes(local.Job, i) || takes(whole.Job, i)
+		stays := c.Slices[i].InBucket() || slices.Contains(unsettled, i) || local.Takes(i) || whole.Takes(i)
 		if !stays && skippedSince(c.Slices, i, cutoff) && !surroundsRecentKeys(c.Slices, i, cutoff) {
 			t.Upload = append(t.Upload, i)
 		}
 	}
 	return t
-}
-
-func takes(job tablet.Job, i int) bool {
-	return i >= job.From && i < job.To && !slices.Contains(job.Skip, i)
 }
 
 // skippedSince reports whether scans of the time from cutoff on pass over list[i] by

@@ -129,6 +129,9 @@ func (m candidates) bestMerge(useful func(tablet.Job) bool) (best Plan, ok bool)
 	list, bestMerit := m.slices, math.Inf(-1)
 	for _, group := range m.groups {
 		for first, from := range group {
+			if !isBound(first, len(group)) {
+				continue
+			}
 			var total, weightedLogs float64
 			for n, i := range group[first:] {
 				if from > 0 && list[i].RuleVersion != list[from].RuleVersion {
@@ -137,12 +140,15 @@ func (m candidates) bestMerge(useful func(tablet.Job) bool) (best Plan, ok bool)
 				size := float64(list[i].Bytes + sliceOverheadBytes)
 				total += size
 				weightedLogs += size * math.Log(size)
-				growth := math.Log(total) - weightedLogs/total
-				merit := growth / math.Pow(total, m.thrift)
-				if n == 0 || merit <= bestMerit {
+				if n == 0 || !isBound(first+n+1, len(group)) {
 					continue
 				}
-				if job := jobOf(group[first : first+n+1]); len(job.Blockers(list)) == 0 && useful(job) {
+				growth := math.Log(total) - weightedLogs/total
+				merit := growth / math.Pow(total, m.thrift)
+				if merit <= bestMerit {
+					continue
+				}
+				if job := jobOf(group[first : first+n+1]); useful(job) && len(job.Blockers(list)) == 0 {
 					best, bestMerit, ok = Plan{Job: job}, merit, true
 				}
 			}
@@ -151,11 +157,18 @@ func (m candidates) bestMerge(useful func(tablet.Job) bool) (best Plan, ok bool)
 	return best, ok
 }
 
+// isBound reports whether a merge may begin or end before a member of a group. It may anywhere among the newest, which as a
+// rule are all, and at a few of the others. To try every pair of bounds would take time of the third power of their number.
+func isBound(member, members int) bool {
+	const newest, others = 64, 16
+	return members-member <= newest || member%(members/others) == 0
+}
+
 // smallMerge is bestMerge among those within the budget, or within twice the smallest.
 func (m candidates) smallMerge(budget int64, useful func(tablet.Job) bool) (Plan, bool) {
 	list, least := m.slices, int64(math.MaxInt64/2)
 	m.bestMerge(func(job tablet.Job) bool { // Accepting none, it is shown all.
-		if n := job.Bytes(list); n < least && useful(job) {
+		if n := job.Bytes(list); n < least && useful(job) && len(job.Blockers(list)) == 0 {
 			least = n
 		}
 		return false

@@ -222,3 +222,45 @@ func TestATrickleOfDeletesRewritesHistorySeldom(t *testing.T) {
 		t.Error("history was rewritten again and again")
 	}
 }
+
+// deepTablet has so many slices over the same keys.
+func deepTablet(n int) tablet.Contents {
+	c := tablet.Contents{Families: schema.Families{{Name: "f"}}}
+	for i := range int64(n) {
+		c.Slices = append(c.Slices, tablet.Slice{Range: span(0, 100), Bytes: 20_000 + i%7, Cells: 100, Families: []string{"f"}, MaxTimestamp: i})
+	}
+	return c
+}
+
+// B1131
+func TestBugADeepTabletHasAMergeTriedForEveryPairOfSlices(t *testing.T) {
+	c, tried, whole := deepTablet(1500), 0, false
+	neighbours(c.Slices).bestMerge(func(job tablet.Job) bool {
+		tried, whole = tried+1, whole || job.From == 0 && job.To == len(c.Slices)
+		return false
+	})
+	if tried > 4000 || !whole {
+		t.Errorf("%d merges were tried, and that of all slices was among them: %v", tried, whole)
+	}
+	s := simulate(t, schema.Rule{})
+	s.c = c
+	if s.settle(); Depth(s.c) > MaxDepth {
+		t.Errorf("it has come to rest at a depth of %d", Depth(s.c))
+	}
+}
+
+func BenchmarkPlanningADeepTablet(b *testing.B) {
+	for name, age := range map[string]time.Duration{"plain": 0, "windows": 300 * 24 * time.Hour} {
+		c := deepTablet(1500)
+		c.Families[0].Rule.MaxAge = age
+		for i := range c.Slices {
+			s, at := &c.Slices[i], int64(i%5)*50*day+int64(i)
+			s.MinTimestamp, s.MaxTimestamp, s.Written, s.Retention, s.Suffix = at, at, 250*day, c.Retention(), suffix(at-int64(i), at)
+		}
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				PickWithin(c, 250*day, 1000)
+			}
+		})
+	}
+}

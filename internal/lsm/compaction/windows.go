@@ -182,7 +182,7 @@ func takesTwoOf(indexes []int) func(tablet.Job) bool {
 	return func(job tablet.Job) bool {
 		taken := 0
 		for _, i := range indexes {
-			if i >= job.From && i < job.To && !slices.Contains(job.Skip, i) {
+			if job.Takes(i) {
 				taken++
 			}
 		}

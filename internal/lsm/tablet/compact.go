@@ -35,10 +35,16 @@ type CutCheck interface {
 	Accepts(before, after Contents) bool
 }
 
+// Takes reports whether the slice with an index is among the job's inputs.
+func (j Job) Takes(i int) bool {
+	_, skipped := slices.BinarySearch(j.Skip, i)
+	return i >= j.From && i < j.To && !skipped
+}
+
 // Inputs returns the slices that the job merges.
 func (j Job) Inputs(list []Slice) (inputs []Slice) {
 	for i := j.From; i < j.To; i++ {
-		if !slices.Contains(j.Skip, i) {
+		if j.Takes(i) {
 			inputs = append(inputs, list[i])
 		}
 	}
@@ -48,7 +54,7 @@ func (j Job) Inputs(list []Slice) (inputs []Slice) {
 // Bytes returns the size of the job's inputs.
 func (j Job) Bytes(list []Slice) (n int64) {
 	for i := j.From; i < j.To; i++ { // Planning asks this of every candidate, so it copies no slices.
-		if !slices.Contains(j.Skip, i) {
+		if j.Takes(i) {
 			n += list[i].Bytes
 		}
 	}
@@ -71,7 +77,7 @@ func (j Job) bound(list []Slice, start, step int) (bound []int) {
 	var held []*Slice
 	for i := start; i >= j.From && i < j.To; i += step {
 		s := &list[i]
-		if !slices.Contains(j.Skip, i) {
+		if j.Takes(i) {
 			held = append(held, s)
 		} else if slices.ContainsFunc(held, func(h *Slice) bool { return !commute(h, s) }) {
 			held, bound = append(held, s), append(bound, i)
@@ -85,7 +91,11 @@ func (j Job) bound(list []Slice, start, step int) (bound []int) {
 // The other skipped slices can then be moved to either side of the output.
 func (j Job) Blockers(list []Slice) []int {
 	older := j.bound(list, j.To-1, -1)
-	return slices.DeleteFunc(j.bound(list, j.From, +1), func(i int) bool { return !slices.Contains(older, i) })
+	slices.Reverse(older)
+	return slices.DeleteFunc(j.bound(list, j.From, +1), func(i int) bool {
+		_, found := slices.BinarySearch(older, i)
+		return !found
+	})
 }
 
 // around returns the slices that will be older than the output of a legal job, and those newer.

@@ -153,7 +153,7 @@ func (m *Manager) AddTablets(load *wire.Load) {
 		if t.throttle.Load() != nil || m.AtWall(t) {
 			load.Throttled++
 		}
-		n := t.currentNeed()
+		n := t.reportedNeed()
 		load.Tablets++
 		load.StoredBytes += t.Row().Bytes
 		load.BucketBytes += t.Row().BucketBytes
