@@ -260,3 +260,9 @@ func (p *Peer) RecvBy(deadline time.Time) ([]byte, error) {
 	defer limit(time.Time{})
 	return s.receive()
 }
+
+// Stalled reports whether a Send has waited for the caller for longer than a sound one takes. Any goroutine may call it.
+func (p *Peer) Stalled() bool { return p.session.caller.Stalled() }
+
+// Evict makes a Send fail, and costs the caller its connection. Any goroutine may call it, until the handler returns.
+func (p *Peer) Evict() { p.session.evict() }

@@ -128,7 +128,7 @@ func (s *server) modify(ctx context.Context, request *wire.ModifyRequest) (*wire
 	ctx, reply := s.files.WithBucketLimit(ctx), new(wire.ModifyReply)
 	fingerprint := fingerprintOf(request.Steps)
 	err := s.updateRow(ctx, request.Table, request.Row, request.Validity, fingerprint, &reply.Logged, func(row meteredRow) (_ []cell.Cell, err error) {
-		cells := row.Cells(ctx, update.Modified(request.Steps))
+		cells := row.Sparse(ctx, update.Modified(request.Steps))
 		defer cells.Close()
 		reply.Cells, err = update.Modify(cells, request.Row, request.Steps, row.Now(), charge.Of(ctx))
 		row.Follow(reply.Cells)
@@ -154,7 +154,7 @@ func (s *server) putIfAbsent(ctx context.Context, request *wire.PutIfAbsentReque
 				return nil, err
 			}
 		}
-		cells := row.Cells(ctx, wanted)
+		cells := row.Sparse(ctx, wanted)
 		defer cells.Close()
 		return update.Absent(cells, request.Puts)
 	})
@@ -278,11 +278,16 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 	scratch := peer.Buffer(scanreply.ScratchBytes)
 	trace := slowlog.Of(ctx)
 	defer trace.Spent("scan")
+	var watched *longScan
+	defer func() { s.longScans.forget(watched) }()
 	return program.stream(cells, request, snapshot.Tablet.Intersect(reach), scratch, func(chunk *wire.Chunk) error {
 		if err := snapshot.Confirm(ctx); err != nil {
 			return err
 		}
 		if chunk.Logged = logged; !chunk.Last {
+			if watched == nil {
+				watched = s.longScans.watch(&longScan{snapshot, peer})
+			}
 			err := peer.Send(chunk.Pieces()...)
 			trace.Spent("send")
 			return err

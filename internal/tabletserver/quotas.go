@@ -67,6 +67,10 @@ func (r meteredRow) Cells(ctx context.Context, wanted *cell.Bounds) block.Cursor
 	return countingCursor{r.Row.Cells(ctx, wanted), r.bytes}
 }
 
+func (r meteredRow) Sparse(ctx context.Context, wanted []cell.Bounds) block.Cursor {
+	return countingCursor{r.Row.Sparse(ctx, wanted), r.bytes}
+}
+
 type countingCursor struct {
 	block.Cursor
 	bytes *int64

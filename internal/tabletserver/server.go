@@ -110,6 +110,7 @@ type server struct {
 	slow      slowlog.Log
 	callers   top.Ledger[top.Caller]
 	gone      movedTablets
+	longScans longScans
 	arrivals  relay.MoveLog
 	reserved  reservations
 	unlisted  atomic.Bool // See watchDepartures.

@@ -35,6 +35,7 @@ type Budget struct {
 	GiveWay func()
 
 	memory, written atomic.Int64
+	freed           atomic.Int64 // The sum of all that memory has fallen by.
 	memtables       atomic.Int64 // Those not yet released.
 }
 
@@ -55,8 +56,14 @@ func (b *Budget) add(s Size) {
 	if s.Memory != 0 {
 		b.memory.Add(s.Memory)
 	}
+	if s.Memory < 0 {
+		b.freed.Add(-s.Memory)
+	}
 	b.written.Add(s.Written)
 }
+
+// Freed returns how much memory has ever left the budget. Snapshots may still hold some.
+func (b *Budget) Freed() int64 { return b.freed.Load() }
 
 // hasRoomFor reports whether so much more memory would leave the memtables far from a flush.
 func (b *Budget) hasRoomFor(bytes int64) bool { return b.memory.Load()+bytes <= b.Limit/2 }

@@ -320,7 +320,7 @@ func (m *Memtable) Snapshot(upTo ids.Position) Snapshot {
 	defer m.mu.Unlock()
 	m.tailReads = min(m.tailReads+1, maxTailReads)
 	m.readers.Add(1)
-	return Snapshot{index: m.index, packed: m.packed, of: m, limit: m.startOf(m.marksUpTo(upTo)), oldest: m.oldest, deletes: m.deletes}
+	return Snapshot{index: m.index, packed: m.packed, of: m, limit: m.startOf(m.marksUpTo(upTo)), then: m.size, oldest: m.oldest, deletes: m.deletes}
 }
 
 func (m *Memtable) marksUpTo(pos ids.Position) int {

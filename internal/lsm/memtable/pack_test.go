@@ -364,3 +364,22 @@ func TestPointReadsGetSmallBlocksIfTheyAreMostReadsAndThereIsRoom(t *testing.T) 
 		}
 	}
 }
+
+func TestASnapshotKnowsWhatItHoldsOutsideTheBudget(t *testing.T) {
+	budget := new(Budget)
+	w := writer{Memtable: New(nil, budget)}
+	for n := range 1000 {
+		w.write(reading(1, n))
+	}
+	s := w.Snapshot(w.pos)
+	defer s.Close()
+	unpacked := budget.Size().Memory
+	testkit.Equal(t, "the outdated memory at first", s.OutdatedMemory(), 0)
+	w.pack(w.pos)
+	packed := budget.Size().Memory
+	testkit.Equal(t, "that after packing", s.OutdatedMemory(), unpacked)
+	freed := budget.Freed()
+	w.Release()
+	testkit.Equal(t, "that after a flush", s.OutdatedMemory(), unpacked+packed)
+	testkit.Equal(t, "what the flush has freed", budget.Freed()-freed, packed)
+}

@@ -38,6 +38,7 @@ type Snapshot struct {
 	limit   address // Unpacked cells from here on are not seen.
 	packed  []*sstable.Resident
 	of      *Memtable // Only for counting reads and readers. Nil once closed, and in Pack's own snapshot.
+	then    Size      // The memtable's, at that moment.
 	oldest  uint32
 	deletes bool
 
@@ -50,6 +51,21 @@ func (s *Snapshot) Close() {
 		s.of.readers.Add(-1)
 		s.of = nil
 	}
+}
+
+// OutdatedMemory returns at most how much memory the snapshot holds that its memtable's budget no longer counts.
+// Any goroutine may call it, until the snapshot is closed.
+func (s *Snapshot) OutdatedMemory() (bytes int64) {
+	m := s.of
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.size != s.then { // It may have packed since.
+		bytes = s.then.Memory
+	}
+	if m.released {
+		bytes += m.size.Memory
+	}
+	return bytes
 }
 
 // HasDeletes reports whether the memtable held a delete, even one that the

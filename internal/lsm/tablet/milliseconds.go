@@ -77,11 +77,8 @@ func (v *View) Align(ctx context.Context, mutations []cell.Cell) error {
 			from, until = min(from, m.Timestamp), max(until, endOfMillisecond(m.Timestamp))
 		}
 	}
-	for _, wanted := range columns.bounds() {
-		wanted.From, wanted.Until = from, until
-		if err := columns.read(v.scan(ctx, keys.Single(mutations[0].Row), ScanOptions{Wanted: &wanted}, v.horizon, nil), wanted.Columns); err != nil {
-			return err
-		}
+	if err := v.readColumns(ctx, mutations[0].Row, columns, from, until, v.horizon); err != nil {
+		return err
 	}
 	for i := range mutations {
 		if err := ctx.Err(); err != nil { // Each may move all the versions of a long column.

@@ -1,11 +1,11 @@
 package tablet
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sort"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
@@ -42,10 +42,8 @@ func (v *View) Prepare(ctx context.Context, mutations []cell.Cell) ([]cell.Cell,
 			columns.add(m, &fs.Find(m.Family).Rule)
 		}
 	}
-	for _, wanted := range columns.bounds() {
-		if err := columns.read(v.scan(ctx, keys.Single(mutations[0].Row), ScanOptions{Wanted: &wanted}, *pin, nil), wanted.Columns); err != nil {
-			return nil, err
-		}
+	if err := v.readColumns(ctx, mutations[0].Row, columns, 0, cell.Forever, *pin); err != nil {
+		return nil, err
 	}
 
 	prepared := make([]cell.Cell, 0, len(mutations)+len(columns.byName))
@@ -89,32 +87,25 @@ func (cs columns) add(c *cell.Cell, rule *schema.Rule) {
 	cs.byName[string(c.Family)][string(c.Qualifier)] = &column{key: cell.ColumnKey(c.Family, c.Qualifier), rule: rule}
 }
 
-// bounds returns what to scan the row for: each column by itself, or else a few runs of them.
-func (cs columns) bounds() (all []cell.Bounds) {
-	const mostScans = 8 // Each may pass over all that the memtables have of the row.
-	var names [][]byte
+// readColumns gives some columns of a row their versions with from <= timestamp < until.
+func (v *View) readColumns(ctx context.Context, row []byte, cs columns, from, until int64, horizon clock.Horizon) error {
+	const firstScans = 8 // Each may pass over all that the memtables have of the row.
+	var wanted []cell.Bounds
 	for _, family := range cs.byName {
 		for _, col := range family {
-			names = append(names, col.key)
+			wanted = append(wanted, cell.Bounds{From: from, Until: until, Columns: keys.Single(col.key)})
 		}
 	}
-	slices.SortFunc(names, bytes.Compare)
-	for run := range slices.Chunk(names, (len(names)+mostScans-1)/mostScans) {
-		all = append(all, cell.Bounds{Until: cell.Forever, Columns: keys.Range{Start: run[0], End: keys.After(run[len(run)-1])}})
-	}
-	return all
-}
-
-// read takes the versions of the columns in a range from a scan, which may have parts of others too. It closes the scan.
-func (cs columns) read(row block.Cursor, whole keys.Range) error {
-	defer row.Close()
-	for c, err := range block.Cells(row) {
+	stored := block.Sparse(wanted, firstScans, func(run *cell.Bounds) block.Cursor {
+		return v.scan(ctx, keys.Single(row), ScanOptions{Wanted: run}, horizon, nil)
+	})
+	defer stored.Close()
+	for c, err := range block.Cells(stored) {
 		if err != nil {
 			return err
 		}
-		if col := cs.find(c); col != nil && whole.Contains(col.key) {
-			cs.insert(col, len(col.versions), c)
-		}
+		col := cs.find(c)
+		cs.insert(col, len(col.versions), c)
 	}
 	return nil
 }

@@ -106,6 +106,14 @@ func (v *View) closeBuffers() {
 // Contents returns the stored part of what the view sees.
 func (v *View) Contents() Contents { return v.edition.Contents }
 
+// OutdatedMemory is that of memtable.Snapshot, for all the view's.
+func (v *View) OutdatedMemory() (bytes int64) {
+	for i := range v.buffers {
+		bytes += v.buffers[i].OutdatedMemory()
+	}
+	return bytes
+}
+
 // MemtableCells returns how many cells the view's scans have taken from memtables.
 func (v *View) MemtableCells() int64 { return v.memtableCells.Load() }
 

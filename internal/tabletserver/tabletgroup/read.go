@@ -28,6 +28,7 @@ type Snapshot struct {
 	group        *Group
 	held         *tabletState
 	view         *tablet.View
+	freedBefore  int64 // What the memtables' budget had freed when the view was taken.
 	scanned      scanned
 	confirmation wal.Confirmation
 	leaving      *leaving // Unless nil, the catalog has yet to confirm the snapshot.
@@ -154,6 +155,7 @@ func (tg *Group) pin(table ids.Table, key []byte, before bool) (*Snapshot, error
 		}
 	}
 	refusal := tab.Row().Access.CheckRead()
+	freed := tg.Env.Memtables.Freed()
 	view := tab.Data.DurableView(tg.Log.Durable)
 	if view == nil {
 		return nil, tg.notServing()
@@ -165,7 +167,7 @@ func (tg *Group) pin(table ids.Table, key []byte, before bool) (*Snapshot, error
 	if leaving != nil && leaving.horizon != nil {
 		view.HoldAt(*leaving.horizon)
 	}
-	return &Snapshot{Tablet: tab.Keys, group: tg, held: tab, view: view, leaving: leaving, refusal: refusal}, nil
+	return &Snapshot{Tablet: tab.Keys, group: tg, held: tab, view: view, freedBefore: freed, leaving: leaving, refusal: refusal}, nil
 }
 
 // begin counts a read that begins at key.
@@ -189,6 +191,12 @@ func (s *Snapshot) Scan(ctx context.Context, set keys.Set, o tablet.ScanOptions)
 		cursor.bulkAfter = sweepCells
 	}
 	return cursor
+}
+
+// OutdatedMemory is that of tablet.View. It also returns what all the group's memtables have freed since the snapshot
+// was taken, which is about the most that it and all later ones can hold together.
+func (s *Snapshot) OutdatedMemory() (bytes, freedSince int64) {
+	return s.view.OutdatedMemory(), s.group.Env.Memtables.Freed() - s.freedBefore
 }
 
 // LateBufferedRows is that of tablet.View.

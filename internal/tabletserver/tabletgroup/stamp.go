@@ -83,25 +83,23 @@ func (r Row) stampFor(ctx context.Context, cells []cell.Cell) (stamp int64, sequ
 	if stamp, sequenced = r.now(); sequenced {
 		return stamp, true, nil
 	}
-	var wanted *cell.Bounds
-	last, columns := r.tab.Clock.Last(), map[string]bool{}
+	var wanted []cell.Bounds
+	last := r.tab.Clock.Last()
 	for i := range cells {
 		if c := &cells[i]; c.NeedsStamp() {
-			key := cell.ColumnKey(c.Family, c.Qualifier)
-			columns[string(key)] = true
-			wanted = new((cell.Bounds{From: stamp, Until: last + 1, Columns: keys.Single(key)}).Hull(wanted))
+			wanted = append(wanted, cell.Bounds{From: stamp, Until: last + 1, Columns: keys.Single(cell.ColumnKey(c.Family, c.Qualifier))})
 		}
 	}
 	if wanted == nil {
 		return stamp, false, nil
 	}
-	stored := r.Cells(ctx, wanted)
+	stored := r.Sparse(ctx, wanted)
 	defer stored.Close()
 	for c, err := range block.Cells(stored) {
 		if err != nil {
 			return 0, false, r.Unreadable(err)
 		}
-		if c.Timestamp >= stamp && c.Timestamp <= last && columns[string(cell.ColumnKey(c.Family, c.Qualifier))] {
+		if c.Timestamp >= stamp {
 			stamp = c.Timestamp - c.Timestamp%1000 + 1000
 		}
 	}

@@ -217,6 +217,14 @@ func (r Row) Cells(ctx context.Context, wanted *cell.Bounds) block.Cursor {
 	return r.view.ScanForClient(ctx, keys.Set{keys.Single(r.key)}, tablet.ScanOptions{Wanted: wanted})
 }
 
+// Sparse is Cells for some columns or versions: see block.Sparse. In a narrow row it takes one scan.
+func (r Row) Sparse(ctx context.Context, wanted []cell.Bounds) block.Cursor {
+	r.tab.Meter.Read(r.key)
+	return block.Sparse(wanted, 1, func(run *cell.Bounds) block.Cursor {
+		return r.view.ScanForClient(ctx, keys.Set{keys.Single(r.key)}, tablet.ScanOptions{Wanted: run})
+	})
+}
+
 // Unreadable returns the refusal of a change that has failed to read the row. No retry mends damage, but errs.Corrupt
 // would leave the change's outcome open. The catalog's callers are nodes, which wait for its repair.
 func (r Row) Unreadable(err error) error {
@@ -377,7 +385,7 @@ func (r Row) prepare(ctx context.Context, cells []cell.Cell, now int64) ([]cell.
 	}
 	cells, err := r.view.Prepare(ctx, cells)
 	if err == nil && adds { // Second, so that it sees the deletes of what has expired.
-		stored := r.Cells(ctx, update.AddedTo(cells))
+		stored := r.Sparse(ctx, update.AddedTo(cells))
 		defer stored.Close()
 		cells, err = update.Accumulate(stored, r.Families(), cells)
 	}

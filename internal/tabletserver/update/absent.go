@@ -6,11 +6,10 @@ import (
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
-	"github.com/terntables/tern/internal/model/keys"
 )
 
 // BoundsOfPuts returns the cells that Absent has a use for. It refuses all but puts that have their own timestamps.
-func BoundsOfPuts(puts []cell.Cell) (wanted *cell.Bounds, _ error) {
+func BoundsOfPuts(puts []cell.Cell) (wanted []cell.Bounds, _ error) {
 	if n := len(puts); n == 0 || n > cell.MaxMutations {
 		return nil, errs.New(errs.Invalid, "give 1 to %d puts, not %d", cell.MaxMutations, n)
 	}
@@ -19,8 +18,7 @@ func BoundsOfPuts(puts []cell.Cell) (wanted *cell.Bounds, _ error) {
 		if put.Kind != cell.Put || put.Timestamp < 0 || put.Timestamp == cell.Forever {
 			return nil, errs.New(errs.Invalid, "only a put with its own timestamp can be made if its cell is absent")
 		}
-		b := cell.Bounds{From: put.Timestamp, Until: put.Timestamp + 1, Columns: keys.Single(cell.ColumnKey(put.Family, put.Qualifier))}
-		wanted = new(b.Hull(wanted))
+		wanted = append(wanted, versionOf(put))
 	}
 	return wanted, nil
 }

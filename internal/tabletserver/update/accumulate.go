@@ -46,14 +46,18 @@ func Accumulate(row block.Cursor, families schema.Families, mutations []cell.Cel
 }
 
 // AddedTo returns as much of the row as Accumulate needs.
-func AddedTo(mutations []cell.Cell) (wanted *cell.Bounds) {
+func AddedTo(mutations []cell.Cell) (wanted []cell.Bounds) {
 	for _, m := range mutations {
 		if m.Kind == cell.Add {
-			b := cell.Bounds{From: m.Timestamp, Until: m.Timestamp + 1, Columns: keys.Single(cell.ColumnKey(m.Family, m.Qualifier))}
-			wanted = new(b.Hull(wanted))
+			wanted = append(wanted, versionOf(&m))
 		}
 	}
 	return wanted
+}
+
+// versionOf returns the bounds that hold just the version that a put or an addition names.
+func versionOf(c *cell.Cell) cell.Bounds {
+	return cell.Bounds{From: c.Timestamp, Until: c.Timestamp + 1, Columns: keys.Single(cell.ColumnKey(c.Family, c.Qualifier))}
 }
 
 func number(value []byte) int64 { return int64(binary.BigEndian.Uint64(value)) }

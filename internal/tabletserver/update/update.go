@@ -52,10 +52,9 @@ func Modify(row block.Cursor, key []byte, steps []wire.Step, now int64, account 
 }
 
 // Modified returns the cells that Modify has a use for.
-func Modified(steps []wire.Step) (wanted *cell.Bounds) {
+func Modified(steps []wire.Step) (wanted []cell.Bounds) {
 	for _, step := range steps {
-		b := cell.Bounds{Until: cell.Forever, Columns: keys.Single(cell.ColumnKey(step.Family, step.Qualifier)), Versions: 1}
-		wanted = new(b.Hull(wanted))
+		wanted = append(wanted, cell.Bounds{Until: cell.Forever, Columns: keys.Single(cell.ColumnKey(step.Family, step.Qualifier)), Versions: 1})
 	}
 	return wanted
 }

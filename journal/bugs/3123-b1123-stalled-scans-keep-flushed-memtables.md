@@ -1,0 +1,25 @@
+# B1123: stalled scans keep flushed memtables outside every budget
+
+## How it showed
+
+An independent test of the limits wrote 100 MB a second to a tablet, and every 0.4 s began a scan of it that took one row. A server that may take 2,016 MiB took 3,965, and ten times the CPU.
+
+## Cause
+
+A scan keeps its snapshot of the memtables while it waits for its caller, which may be for a minute. Memory leaves the budget when it is flushed or packed, whoever holds it. So nobody was short of room, and nobody was cut off.
+
+## Fix
+
+Answers of more than one chunk are watched, four times a second. All that scans hold outside the budget has been freed since the oldest of them began. So those since which at most 128 MiB was freed are left alone.
+The others may hold 128 MiB between them, and beyond that the stalled ones are cut off, newest first. Clients go on from where they were. The oldest is never cut off, so even a wide row gets through to a slow caller.
+
+Two simpler ways were rejected. To keep a flushed memtable in the budget would make writers wait for readers, and misses what packing leaves behind.
+To cut off every stalled scan after so much has been freed would hit the scans of idle tablets on any busy server.
+
+## Test
+
+`tabletserver.TestBugStalledScansKeepFlushedMemtables` and `memtable.TestASnapshotKnowsWhatItHoldsOutsideTheBudget`. Only the case that found it joins the two on a real server.
+
+## Cost
+
+A read loads one more counter, and a long answer takes a mutex twice. Scans that share a memtable each count for all of it, so some are cut off sooner than they need be.
