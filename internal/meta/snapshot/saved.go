@@ -18,8 +18,6 @@ import (
 
 const (
 	savedFormat = 1
-	// maxSavedBytes is ten times what the records of 1,000 nodes take.
-	maxSavedBytes = 256 << 20
 	// SavingVolume is the volume whose nodes always save the records. They are in three failure
 	// domains, and the leading master replaces any that is lost.
 	SavingVolume ids.Volume = 1
@@ -73,7 +71,7 @@ func decodeSaved(encoded []byte) (s savedRecords, _ error) {
 	if err != nil {
 		return s, errs.New(errs.Corrupt, "the saved records are damaged: %w", err)
 	}
-	text, err := io.ReadAll(io.LimitReader(r, maxSavedBytes)) // The checksum is at the end.
+	text, err := io.ReadAll(r) // The checksum is at the end. Only etcd limits the writer.
 	if err == nil {
 		err = json.Unmarshal(text, &s)
 	}
