@@ -54,7 +54,7 @@ func TestOutlinesAreCompletedUnlessTheirRowsHaveChanged(t *testing.T) {
 		outlines, _, err := client.Outlines(ctx, rows[0].Table, catalog.Skip{Bodies: true})
 		st.must(err)
 		st.must(st.order(ctx, control.Order{Verb: control.Split, Keys: [][]byte{[]byte("a0065")}}, rows[7].Location))
-		got, err := client.Complete(ctx, outlines)
+		got, _, err := client.Complete(ctx, outlines)
 		if st.must(err); !reflect.DeepEqual(got, slices.Delete(rows, 7, 8)) {
 			t.Errorf("%d outlines, of which one is out of date, gave %d rows: %+v", len(outlines), len(got), got)
 		}

@@ -78,7 +78,7 @@ func (t *turn) newGoal(ctx context.Context) (_ *goal, err error) {
 			break
 		}
 		g.table = table
-		if g.offsets, err = t.Source.Offsets(ctx, table); errs.Is(err, errs.Corrupt) || err == nil && !g.offsets.Fit() {
+		if g.offsets, err = t.Source.OffsetsToCopy(ctx, table); errs.Is(err, errs.Corrupt) {
 			t.Log.Warn("doing without the source's Kafka offsets, which are damaged or too many", "table", t.Table, "why", err)
 			g.offsets = schema.Offsets{Coverage: schema.OffsetsUnknown}
 		} else if err != nil {

@@ -15,6 +15,7 @@
 package offsite
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -189,11 +190,8 @@ func (f Fingerprint) Check(object io.ReaderAt) error {
 	return nil
 }
 
-// These are safe for concurrent use. Their options are constant, so making them cannot fail.
-var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(frameBytes))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes))
-)
+// compressor is safe for concurrent use. Its options are constant, so making it cannot fail.
+var compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(frameBytes))
 
 // The encoder makes a channel at its first use, which must not be within one simulation.
 var _ = compressor.EncodeAll(nil, nil)
@@ -217,11 +215,25 @@ func unseal(object []byte) ([]byte, error) {
 	if head := string(object[:len(magic)]); head < firstMagic || head > magic {
 		return nil, errs.New(errs.Corrupt, "it has a format that this program does not know: run the version that wrote it")
 	}
-	body, err := decompressor.DecodeAll(object[len(magic):end], nil)
+	body, err := decompress(object[len(magic):end])
 	if err != nil {
 		return nil, errs.New(errs.Corrupt, "%w", err)
 	}
 	return body, nil
+}
+
+// decompress reads frames as a stream. DecodeAll would copy all that it has so far at each of them.
+func decompress(frames []byte) ([]byte, error) {
+	stream, err := zstd.NewReader(bytes.NewReader(frames), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBodyBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	body, err := io.ReadAll(io.LimitReader(stream, maxBodyBytes+1))
+	if err == nil && len(body) > maxBodyBytes {
+		err = zstd.ErrDecoderSizeExceeded
+	}
+	return body, err
 }
 
 // Encode returns the stored form of a Point or a Part.

@@ -2,8 +2,10 @@ package offsite
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -119,4 +121,37 @@ func FuzzSealedObjects(f *testing.F) {
 			}
 		}
 	})
+}
+
+// B1143. It measures what is allocated, which does not depend on when the collector runs.
+func TestBugAChunkIsUnpackedInSquareTime(t *testing.T) {
+	const frames = 128
+	var object []byte
+	for range frames {
+		object = appendFrame(object, make([]byte, frameBytes))
+	}
+	object = seal(object)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	body, err := unseal(object)
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; err != nil || len(body) != frames*frameBytes || allocated > 16*frames*frameBytes {
+		t.Errorf("%d bytes were unpacked with %d allocated: %v", len(body), allocated, err)
+	}
+}
+
+// A cluster has under 250,000 tables, and their offsets have only so much room.
+func TestTheLargestPointIsReadBack(t *testing.T) {
+	const tables, partitions = 250_000, 1000
+	point := &Point{Tables: make([]schema.Table, tables)}
+	position := schema.Position{Partition: math.MaxInt32, Next: math.MaxInt64, Epoch: math.MaxInt32}
+	offsets := schema.Offsets{Feeds: []schema.FeedOffsets{{Positions: slices.Repeat(schema.Positions{position}, partitions)}}}
+	last := 0
+	for ; schema.RoomForOffsets(offsets.Weight(), last*offsets.Weight()); last++ {
+		point.Tables[last].Offsets = offsets
+	}
+	read, err := Decode[Point](Encode(point))
+	if testkit.Check(t, err); len(read.Tables) != tables || !reflect.DeepEqual(read.Tables[last-1].Offsets, offsets) {
+		t.Errorf("%d tables are read, or their offsets differ", len(read.Tables))
+	}
 }

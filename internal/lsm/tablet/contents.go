@@ -113,13 +113,28 @@ type Contents struct {
 // RuleVersion is a time during which no family was dropped, no rule was changed and the horizon did not go back.
 // Whatever had expired when it ended stays dead under all later rules.
 type RuleVersion struct {
-	Families schema.Families `cbor:"1,keyasint,omitempty"`
+	Families schema.Families `cbor:"1,keyasint,omitempty"` // See onlyRules.
 	Dropped  []string        `cbor:"2,keyasint,omitempty"` // The families that ended with it.
 	Horizon  int64           `cbor:"3,keyasint,omitempty"` // When it ended.
 	// Raised says that it ended only because ages were raised or the horizon went back. Its slices can be left to expire.
 	Raised bool `cbor:"4,keyasint,omitempty"`
 	// Leads completes Horizon, as in clock.Horizon.
 	Leads []clock.Lead `cbor:"5,keyasint,omitempty"`
+}
+
+// onlyRules returns as much of some families as it takes to judge cells. A family that is not named keeps all.
+func onlyRules(fs schema.Families) schema.Families {
+	keepsAll := func(f schema.Family) bool { return f.Rule.Equal(schema.Rule{}) }
+	if !slices.ContainsFunc(fs, func(f schema.Family) bool { return keepsAll(f) || len(f.Type) > 0 }) {
+		return fs // It may be shared with other tablets.
+	}
+	var kept schema.Families
+	for _, f := range fs {
+		if f.Type = nil; !keepsAll(f) {
+			kept = append(kept, f)
+		}
+	}
+	return kept
 }
 
 // Valid reports whether the slices' rule versions keep their invariant.
@@ -211,7 +226,7 @@ func (c Contents) WithFamilies(fs schema.Families, horizon int64) Contents {
 
 func (c Contents) endRuleVersion(next schema.Families, horizon int64) Contents {
 	end := c.reachedOr(horizon)
-	ruleVersion := RuleVersion{Families: c.Families, Horizon: end.Micros, Leads: end.Leads}
+	ruleVersion := RuleVersion{Families: onlyRules(c.Families), Horizon: end.Micros, Leads: end.Leads}
 	for _, old := range c.Families {
 		if f := next.Find([]byte(old.Name)); f == nil || f.Born != old.Born {
 			ruleVersion.Dropped = append(ruleVersion.Dropped, old.Name)

@@ -1,14 +1,21 @@
 package tablet
 
 import (
+	"math"
+
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
-
-	"github.com/terntables/tern/internal/model/cell"
 )
 
 // maxPlainSlices is well over the 32 slices that a tablet without time windows rests at.
 const maxPlainSlices = 48
+
+// The writer has no limits of its own, so these are beyond all that a server could hold and encode.
+// A row that could be written but not read would cost its tablet.
+const (
+	maxUnpackedBytes = 4 << 30
+	maxListLength    = math.MaxInt32
+)
 
 // The first three bits of a CBOR item are its type.
 const (
@@ -20,7 +27,8 @@ const (
 var (
 	packer, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithEncoderCRC(false), zstd.WithWindowSize(64<<10), zstd.WithLowerEncoderMem(true))
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(cell.MaxValueBytes))
+	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxUnpackedBytes))
+	decoding, _ = cbor.DecOptions{MaxArrayElements: maxListLength}.DecMode()
 )
 
 // plainContents is encoded field by field.
@@ -57,5 +65,5 @@ func (c *Contents) UnmarshalCBOR(encoded []byte) (err error) {
 			return err
 		}
 	}
-	return cbor.Unmarshal(encoded, (*plainContents)(c))
+	return decoding.Unmarshal(encoded, (*plainContents)(c))
 }

@@ -107,7 +107,7 @@ func (in *importer) makeTables(ctx context.Context, old, wanted []schema.Table) 
 			wanted[i].Offsets = wanted[i].Offsets.AfterLoss()
 		}
 	}
-	return in.Tables.Import(ctx, old, wanted, func(begun []schema.Table) error {
+	return in.Tables.Import(ctx, old, wanted, in.source.Origin != nil, func(begun []schema.Table) error {
 		err := in.AsLeader.ChangeSource(ctx, in.source.Volume, func(s *registry.Source) {
 			renamed := map[ids.Table]ids.Table{}
 			maps.Copy(renamed, s.Tables)

@@ -101,9 +101,12 @@ func (m *Manager) importCluster(ctx context.Context, source registry.Source) err
 	if err != nil {
 		return err
 	}
-	lacking := slices.DeleteFunc(slices.Clone(in.point.Tables), func(old schema.Table) bool {
-		return slices.ContainsFunc(ready, func(t schema.Table) bool { return t.ID == source.Tables[old.ID] })
-	})
+	isReady := map[ids.Table]bool{}
+	for _, table := range ready {
+		isReady[table.ID] = true
+	}
+	lacking := slices.DeleteFunc(slices.Clone(in.point.Tables), func(old schema.Table) bool { return isReady[source.Tables[old.ID]] })
+	slices.SortFunc(lacking, func(a, b schema.Table) int { return cmp.Compare(a.ID, b.ID) }) // So source.Tables packs best.
 	if err := in.makeTables(ctx, lacking, lacking); err != nil {
 		return err
 	}

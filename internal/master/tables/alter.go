@@ -6,7 +6,9 @@ import (
 
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -18,6 +20,13 @@ import (
 
 // A table may be altered to have families of usualFamilyBytes, however many tablets it has split into.
 const usualFamilyBytes = 16 << 10
+
+// Each change of rules adds a rule version to the catalog row of every tablet that has files, until those have been merged.
+// A read passes through them all. So the rows are looked at every checkRulesEvery changes, and no more are made while one is at a limit.
+const (
+	checkRulesEvery                      = 16
+	maxRuleVersions, maxRuleVersionBytes = 256, 1 << 20
+)
 
 // AlterTable returns once every tablet has the new families.
 func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableRequest) (*schema.Table, error) {
@@ -37,6 +46,9 @@ func (t *Manager) AlterTable(ctx context.Context, request *wire.AlterTableReques
 		return nil, cmp.Or(t.awaitInForce(ctx, record), err)
 	}
 	if err := t.checkGrowth(ctx, record.Table, altered.Table); err != nil {
+		return nil, err
+	}
+	if err := t.countRuleChange(ctx, record.Table, &altered); err != nil {
 		return nil, err
 	}
 	altered.Altering = true
@@ -74,6 +86,30 @@ func (t *Manager) checkGrowth(ctx context.Context, before, after schema.Table) e
 		return errs.New(errs.Invalid, "each of the %d tablets keeps the table's families, and these would take %d bytes: keep them to %d", len(rows), each, most)
 	}
 	return nil
+}
+
+// countRuleChange refuses a change that would add to a tablet's rule versions when it has too many.
+func (t *Manager) countRuleChange(ctx context.Context, before schema.Table, after *registry.Table) error {
+	if !(tablet.Contents{Families: before.Families}).NeedsRuleVersion(after.Families) {
+		return nil
+	}
+	if after.RuleChanges++; after.RuleChanges < checkRulesEvery {
+		return nil
+	}
+	after.RuleChanges = 0
+	return parallel.Try(ctx, lead.CallsAtOnce, t.Catalog.Parts(before.ID, keys.Range{}), func(ctx context.Context, part keys.Range) error {
+		defer lead.Progress(ctx)
+		for row, err := range t.Catalog.Scan(ctx, before.ID, part, catalog.Skip{}) {
+			if err != nil {
+				return errs.New(errs.Busy, "the table's tablets cannot be looked at just now: %w", err)
+			}
+			if retired := row.Contents.Retired; len(retired) >= maxRuleVersions || len(codec.Marshal(retired)) >= maxRuleVersionBytes {
+				return errs.New(errs.Precondition, "the rules of table %s have been changed %d times since a tablet's files were last merged: "+
+					"run 'tern compact %[1]s' first", before.Name, len(retired))
+			}
+		}
+		return nil
+	})
 }
 
 // altered returns a record with a request's changes.
@@ -131,7 +167,7 @@ func (t *Manager) settleTables(ctx context.Context) error {
 			})
 		}
 	}
-	return err
+	return cmp.Or(err, t.placeCompanions(ctx, records))
 }
 
 // settle does not hold the table's name while it waits for tablets, so that a table with one that cannot be served can still be dropped.

@@ -58,6 +58,7 @@ func (t *Manager) commitDrop(ctx context.Context, was, next registry.Table, fami
 			"nothing was dropped, since every server and then the caller must answer first (tern status says which servers do not): %w", err)
 	}
 	closed.Table, closed.Stage, closed.Altering, closed.History = next.Table, next.Stage, next.Altering, next.History
+	closed.RuleChanges = next.RuleChanges
 	next, err = t.AsLeader.PutTable(ctx, closed)
 	return next, lead.Halfway(err)
 }

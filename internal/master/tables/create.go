@@ -44,6 +44,7 @@ func (t *Manager) CreateTable(ctx context.Context, request *wire.CreateTableRequ
 	if err != nil {
 		return nil, err
 	}
+	table.OnNodes = t.isOfTieredTable(ctx, table.Name)
 	if table, err = t.createFrom(ctx, table, request.Cuts, request.Origin); err != nil {
 		return nil, err
 	}
@@ -89,7 +90,7 @@ func (t *Manager) create(ctx context.Context, table schema.Table, cuts [][]byte,
 		return table, err
 	}
 	defer t.changing.Release(table.Name)
-	record, err := t.begin(ctx, table, origin)
+	record, err := t.begin(ctx, registry.Table{Table: table, Origin: origin})
 	if err == nil {
 		err = t.createRows(ctx, record.Table, cuts)
 	}
@@ -147,15 +148,16 @@ func (t *Manager) reserve(ctx context.Context, name string, instance schema.Inst
 }
 
 // begin gives a table its ID, and a record under which its rows can be created. Without an origin it begins empty.
-func (t *Manager) begin(ctx context.Context, table schema.Table, origin string) (_ registry.Table, err error) {
+func (t *Manager) begin(ctx context.Context, record registry.Table) (_ registry.Table, err error) {
 	if err := t.beginning.Take(ctx, ""); err != nil {
 		return registry.Table{}, err
 	}
 	defer t.beginning.Release("")
-	if table.ID, err = t.AsLeader.NewTableID(ctx); err != nil {
+	if record.ID, err = t.AsLeader.NewTableID(ctx); err != nil {
 		return registry.Table{}, err
 	}
-	return t.AsLeader.PutTable(ctx, registry.Table{Table: table, Stage: registry.Creating, BeganEmpty: origin == "", Origin: origin})
+	record.Stage, record.BeganEmpty = registry.Creating, record.Origin == ""
+	return t.putWithOffsets(ctx, record)
 }
 
 // launch shows clients a table that has all its rows, and waits until it is served.

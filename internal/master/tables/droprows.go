@@ -37,7 +37,7 @@ func checkedRows(ranges []keys.Range) (keys.Set, error) {
 			return nil, err
 		}
 	}
-	return keys.NewSet(ranges...), nil
+	return keys.NewSet(ranges...), wire.CheckPackable(ranges)
 }
 
 // DropRows deletes ranges of rows, except in tablets that a drop with a higher ticket has reached.

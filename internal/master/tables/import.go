@@ -10,7 +10,7 @@ import (
 
 // Import makes tables whose rows come from old ones outside the catalog. It gives fill their definitions, with their new IDs, and
 // shows them to clients once fill has created all their rows. It does not wait until they are served.
-func (t *Manager) Import(ctx context.Context, old, wanted []schema.Table, fill func([]schema.Table) error) error {
+func (t *Manager) Import(ctx context.Context, old, wanted []schema.Table, founding bool, fill func([]schema.Table) error) error {
 	for _, table := range wanted {
 		if err := t.reserve(ctx, table.Name, ""); err != nil {
 			return err
@@ -20,7 +20,7 @@ func (t *Manager) Import(ctx context.Context, old, wanted []schema.Table, fill f
 	var records []registry.Table
 	var begun []schema.Table
 	for i, table := range wanted {
-		record, err := t.begin(ctx, table, old[i].Name)
+		record, err := t.begin(ctx, registry.Table{Table: table, Origin: old[i].Name, Founding: founding})
 		if err != nil {
 			return err
 		}

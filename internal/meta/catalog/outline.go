@@ -38,13 +38,14 @@ func (c *Client) Outlines(ctx context.Context, table ids.Table, skip Skip) (_ []
 }
 
 // Complete returns the rows of some outlines, in their order. It leaves out those that have changed or gone.
-func (c *Client) Complete(ctx context.Context, outlines []Outline) ([]Row, error) {
-	rows := make([]Row, len(outlines))
+// It also leaves out those that make no sense, so that each costs only its own tablet, and returns one such failure as damage.
+func (c *Client) Complete(ctx context.Context, outlines []Outline) (_ []Row, damage, _ error) {
+	rows, failures := make([]Row, len(outlines)), make([]error, len(outlines))
 	byTablet := map[string][]wanted{}
 	for i := range outlines {
 		key := outlines[i].Key()
 		at, _ := c.lastHeard(key)
-		byTablet[string(at.Range.Start)] = append(byTablet[string(at.Range.Start)], wanted{key, &outlines[i], &rows[i]})
+		byTablet[string(at.Range.Start)] = append(byTablet[string(at.Range.Start)], wanted{key, &outlines[i], &rows[i], &failures[i]})
 	}
 	err := parallel.Try(ctx, callsAtOnce, slices.Collect(maps.Values(byTablet)), func(ctx context.Context, some []wanted) error {
 		if some[0].outline.Table != ids.Catalog {
@@ -53,15 +54,18 @@ func (c *Client) Complete(ctx context.Context, outlines []Outline) ([]Row, error
 		return c.getEach(ctx, some)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("reading the catalog: %w", err)
+		return nil, nil, fmt.Errorf("reading the catalog: %w", err)
 	}
 	unchanged := rows[:0]
 	for i, row := range rows {
-		if was := &outlines[i]; row.Version == was.Version && row.Range.Equal(was.Range) && row.Owner == was.Owner && row.Replay == was.Replay {
+		was := &outlines[i]
+		if failures[i] != nil {
+			damage = fmt.Errorf("tablet %.200v of table %d: %w", was.Range, was.Table, failures[i])
+		} else if row.Version == was.Version && row.Range.Equal(was.Range) && row.Owner == was.Owner && row.Replay == was.Replay {
 			unchanged = append(unchanged, row)
 		}
 	}
-	return unchanged, nil
+	return unchanged, damage, nil
 }
 
 // wanted is a row to be read. It stays zero if there is none.
@@ -69,6 +73,7 @@ type wanted struct {
 	key     []byte
 	outline *Outline
 	row     *Row
+	damage  *error
 }
 
 func (c *Client) getTogether(ctx context.Context, left []wanted) error {
@@ -98,8 +103,9 @@ func (c *Client) getTogether(ctx context.Context, left []wanted) error {
 			if len(stored) == 0 {
 				continue
 			}
-			if *left[i].row, err = Decode[Row](stored); err != nil {
-				return err
+			w := left[i]
+			if *w.row, *w.damage = Decode[Row](stored); *w.damage == nil && !w.row.Contents.Valid() {
+				*w.damage = errs.New(errs.Corrupt, "the rule versions in its catalog row are out of order")
 			}
 		}
 		left = left[len(*reply):]
@@ -114,6 +120,9 @@ func (c *Client) getEach(ctx context.Context, all []wanted) error {
 			*w.row = found[0]
 		}
 		if errs.Is(err, errs.NotFound) {
+			return nil
+		} else if errs.Is(err, errs.Corrupt) {
+			*w.damage = err
 			return nil
 		}
 		return err

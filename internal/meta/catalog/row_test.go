@@ -14,6 +14,7 @@ import (
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/lsm/sstable"
 	"github.com/terntables/tern/internal/lsm/tablet"
+	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -240,5 +241,12 @@ func TestGoldenRowWithAStream(t *testing.T) {
 	row.Adopt(schema.Table{Version: row.Schema + 1, Stream: 42}, 0)
 	if !reflect.DeepEqual(row.Stream, &Stream{ID: 42}) {
 		t.Errorf("the table's next stream began with %+v", row.Stream)
+	}
+}
+
+func TestARowThatIsLargerThanACellIsRefused(t *testing.T) {
+	change := Create(schema.Table{ID: 7, Version: 1, Families: schema.Families{{Name: "f", Type: make([]byte, cell.MaxValueBytes)}}}, keys.Range{})
+	if err := change.Check(); !errs.Is(err, errs.Invalid) {
+		t.Errorf("a row of %d bytes: %v", len(change.Edits[0].Stored), err)
 	}
 }

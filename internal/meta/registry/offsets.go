@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -50,4 +51,28 @@ func (t *Term) ChangeOffsets(ctx context.Context, name string, change func(schem
 	table.Offsets = change(table.Offsets)
 	key := keyspace.TablesPrefix + name
 	return t.commit(ctx, []kv.Unchanged{{Key: key, Revision: table.revision}}, put(key, table))
+}
+
+// MarshalJSON packs the positions of the table's offsets, since all records of tables are often read together.
+func (t Table) MarshalJSON() ([]byte, error) {
+	type plainTable Table
+	if len(t.Offsets.Feeds) == 0 {
+		return json.Marshal(plainTable(t))
+	}
+	type packedFeed struct {
+		schema.Feed
+		Positions []byte
+	}
+	type packedOffsets struct {
+		schema.Offsets
+		Feeds []packedFeed
+	}
+	offsets := packedOffsets{Offsets: t.Offsets}
+	for _, feed := range t.Offsets.Feeds {
+		offsets.Feeds = append(offsets.Feeds, packedFeed{feed.Feed, feed.Positions.Pack()})
+	}
+	return json.Marshal(struct {
+		plainTable
+		Offsets packedOffsets
+	}{plainTable(t), offsets})
 }

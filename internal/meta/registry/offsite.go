@@ -82,7 +82,7 @@ type Source struct {
 	Parent ids.Volume `json:",omitzero"`
 	Was    ids.Volume `json:",omitzero"`
 	// Tables gives each restored table's ID by the one that it has in the point's logs. It is set before the table is Ready.
-	Tables map[ids.Table]ids.Table `json:",omitzero"`
+	Tables RenamedTables `json:",omitzero"`
 	// Origin is set if the cluster was founded from this source.
 	Origin *Origin `json:",omitzero"`
 }

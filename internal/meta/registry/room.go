@@ -1,7 +1,9 @@
 package registry
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +16,7 @@ import (
 const (
 	// maxTableBytes bounds the records of all tables, and apart from those the records of all backups. They are
 	// the only large ones that a token can have stored. It is enough for 100,000 tables with a few families each.
+	// Their Kafka offsets have room of their own, since a table's writers decide how many those are: see schema.RoomForOffsets.
 	maxTableBytes = 32 << 20
 	// A change that adds no more than a flag may pass that by spareTableBytes, so that protection can be lifted for a drop.
 	flagBytes, spareTableBytes = 32, 1 << 20
@@ -29,46 +32,69 @@ var ErrNoRoom = errs.New(errs.Precondition,
 // it is written, and hears of no failure or drop. So it can be too high, and is counted again before a refusal.
 type tableSizes struct {
 	mu        sync.Mutex // Guards the fields below.
-	byName    map[string]int
-	totals    map[bool]int // By whether they are backups.
+	byName    map[string]tableSize
+	totals    map[bool]tableSize // By whether they are backups.
 	countedAt time.Time
+}
+
+// tableSize has the bytes of a record but for its offsets, and the weight of those.
+type tableSize struct{ definition, offsets int }
+
+func (s tableSize) plus(other tableSize) tableSize {
+	return tableSize{s.definition + other.definition, s.offsets + other.offsets}
+}
+
+func sizeOf(table Table) tableSize {
+	weight := table.Offsets.Weight()
+	table.Offsets.Feeds = nil
+	return tableSize{len(put("", table).Value), weight}
 }
 
 func isBackupName(name string) bool { return strings.HasPrefix(name, schema.BackupTable("")) }
 
+// errNoRoomForOffsets refuses nobody: see makeRoom.
+var errNoRoomForOffsets = errors.New("no room for offsets")
+
 // take counts a record's new size, unless it grows and there is no room, or nothing has been counted yet.
-func (s *tableSizes) take(name string, size int) (taken, recent bool) {
+func (s *tableSizes) take(name string, size tableSize, founding bool) (recent bool, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	growth := max(size-s.byName[name], 0)
+	recent = time.Since(s.countedAt) < recountAfter
+	old, total := s.byName[name], s.totals[isBackupName(name)]
+	growth := tableSize{max(size.definition-old.definition, 0), max(size.offsets-old.offsets, 0)}
 	limit := maxTableBytes
-	if growth <= flagBytes {
+	if growth.definition <= flagBytes {
 		limit += spareTableBytes
 	}
-	if s.byName == nil || growth > 0 && s.totals[isBackupName(name)]+growth > limit {
-		return false, time.Since(s.countedAt) < recountAfter
+	switch {
+	case s.byName == nil, growth.definition > 0 && total.definition+growth.definition > limit && !founding:
+		return recent, ErrNoRoom
+	case growth.offsets > 0 && !schema.RoomForOffsets(size.offsets, total.offsets-old.offsets):
+		return recent, errNoRoomForOffsets
 	}
-	s.byName[name] += growth
-	s.totals[isBackupName(name)] += growth
-	return true, false
+	s.byName[name], s.totals[isBackupName(name)] = old.plus(growth), total.plus(growth)
+	return recent, nil
 }
 
-// makeRoom fails if a record of some size must not be stored. A table can always be dropped.
-func (t *Term) makeRoom(ctx context.Context, table Table, size int) error {
+// makeRoom fails if a record must not be stored. It takes out offsets for which there is no room, since the rows matter more.
+// A table can always be dropped.
+func (t *Term) makeRoom(ctx context.Context, table *Table) error {
 	if table.Stage == Dropping {
 		return nil
 	}
-	taken, recent := t.sizes.take(table.Name, size)
-	if !taken && !recent {
+	size := sizeOf(*table)
+	recent, err := t.sizes.take(table.Name, size, table.Founding)
+	if err != nil && !recent {
 		if err := t.recountTables(ctx); err != nil {
 			return err
 		}
-		taken, _ = t.sizes.take(table.Name, size)
+		_, err = t.sizes.take(table.Name, size, table.Founding)
 	}
-	if !taken {
-		return ErrNoRoom
+	if errors.Is(err, errNoRoomForOffsets) {
+		table.Offsets = table.Offsets.Forgotten()
+		_, err = t.sizes.take(table.Name, sizeOf(*table), table.Founding)
 	}
-	return nil
+	return err
 }
 
 // recountTables misses the writes that are under way, so the limit can be passed by that much.
@@ -77,11 +103,18 @@ func (t *Term) recountTables(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	byName, totals := map[string]int{}, map[bool]int{}
+	byName, totals := map[string]tableSize{}, map[bool]tableSize{}
 	for _, e := range entries {
+		size := tableSize{definition: len(e.Value)}
+		if bytes.Contains(e.Value, []byte(`"Feeds":`)) { // Few have any.
+			table, err := keyspace.Decode[Table](e)
+			if err != nil {
+				return err
+			}
+			size = sizeOf(table)
+		}
 		name := strings.TrimPrefix(e.Key, keyspace.TablesPrefix)
-		byName[name] = len(e.Value)
-		totals[isBackupName(name)] += len(e.Value)
+		byName[name], totals[isBackupName(name)] = size, totals[isBackupName(name)].plus(size)
 	}
 	t.sizes.mu.Lock()
 	defer t.sizes.mu.Unlock()

@@ -39,10 +39,14 @@ type Table struct {
 	History schema.History `json:",omitzero"`
 	// PartialAt is the latest version at which it was a partial replica, or ceased to be one. A copy that began before it may have half a row.
 	PartialAt uint64 `json:",omitzero"`
+	// RuleChanges counts those since a master last saw that no tablet has too many rule versions.
+	RuleChanges int `json:",omitzero"`
 	// BeganEmpty says that it was made by cluster version 8 or later, and from no copy. So each of its drops of rows has had a Drop.
 	BeganEmpty bool `json:",omitzero"`
 	// Origin is the name of the table that its rows first came from, by any number of backups and restores. It is empty if they came from none.
 	Origin string `json:",omitzero"`
+	// Founding says that the table comes with the point that founds the cluster. It is never refused room: the old cluster had it.
+	Founding bool `json:"-"`
 
 	revision kv.Revision // At which it was read or put; zero for a new table.
 	closing  kv.Revision // Of the Closing that its next PutTable commits, if any.
@@ -164,17 +168,17 @@ func (r *Registry) TicketLimit(ctx context.Context) (ids.Ticket, error) {
 // PutTable records a new table, or one that is unchanged since it was read or put, and
 // returns the record for the next change. Whoever read it by name instead might get
 // that of a later table. It fails with ErrNoRoom if the records of all tables would be too large.
+// If only its offsets have no room, it is stored and returned without them.
 func (t *Term) PutTable(ctx context.Context, table Table) (Table, error) {
 	return t.putTableWith(ctx, table, nil, nil)
 }
 
 func (t *Term) putTableWith(ctx context.Context, table Table, conditions []kv.Unchanged, ops []kv.Op) (_ Table, err error) {
 	key := keyspace.TablesPrefix + table.Name
-	op := put(key, table)
-	if err := t.makeRoom(ctx, table, len(op.Value)); err != nil {
+	if err := t.makeRoom(ctx, &table); err != nil {
 		return table, err
 	}
-	conditions, ops = append(conditions, kv.Unchanged{Key: key, Revision: table.revision}), append(ops, op)
+	conditions, ops = append(conditions, kv.Unchanged{Key: key, Revision: table.revision}), append(ops, put(key, table))
 	if table.closing != 0 {
 		conditions = append(conditions, kv.Unchanged{Key: keyspace.ClosingPrefix + table.Name, Revision: table.closing})
 		ops, table.closing = append(ops, kv.Op{Key: keyspace.ClosingPrefix + table.Name}), 0

@@ -66,7 +66,7 @@ type Offset struct {
 // FeedOffsets saves repeating a feed for each of its partitions.
 type FeedOffsets struct {
 	Feed
-	Positions []Position
+	Positions Positions
 }
 
 // OffsetKey identifies an offset within a table.
@@ -121,6 +121,36 @@ func (o Offsets) Fit() bool {
 	stored, _ := json.Marshal(o) // Nothing in them can fail.
 	return len(stored) <= MaxOffsetsBytes
 }
+
+// The offsets of all tables share some room, as do those of all backups, and those in one point.
+const (
+	// sharedOffsetsRoom, in units of Weight, is enough for two million partitions.
+	sharedOffsetsRoom = 32 << 20
+	// Offsets of up to lightOffsets, which is 1,000 partitions, may pass that by spareOffsetsRoom.
+	// So however many the others have, each of a cluster's 1,000 backups can keep so many.
+	lightOffsets, spareOffsetsRoom = 16 << 10, 16 << 20
+)
+
+// Weight is about the bytes that they take in memory, or in a record that has their positions packed.
+func (o Offsets) Weight() (bytes int) {
+	const positionBytes = 16
+	for _, feed := range o.Feeds {
+		stored, _ := json.Marshal(feed.Feed) // Nothing in it can fail.
+		bytes += len(stored) + positionBytes*len(feed.Positions)
+	}
+	return bytes
+}
+
+// RoomForOffsets reports whether offsets of some Weight may join others that have a total.
+func RoomForOffsets(weight, total int) bool {
+	if weight <= lightOffsets {
+		total -= spareOffsetsRoom
+	}
+	return total+weight <= sharedOffsetsRoom
+}
+
+// Forgotten returns what is left of offsets that are not kept. A bridge then asks where to begin.
+func (o Offsets) Forgotten() Offsets { return Offsets{Coverage: OffsetsUnknown, Loss: o.Loss} }
 
 // Restored takes the offsets of a backup or a point, and returns those of a table that is made from it.
 func (o Offsets) Restored() Offsets {

@@ -35,6 +35,9 @@ type Table struct {
 	// TierAfter, unless it is zero, keeps cells on the storage nodes until they are this old, and
 	// then moves them to the cluster's bucket. Invariant: every family then has an age limit.
 	TierAfter time.Duration `cbor:",omitempty" json:",omitempty"`
+	// OnNodes keeps all its files on the storage nodes. The masters set it for the companions of a tiered
+	// table, whose bridges must go on without the bucket. It is from cluster version 8 on.
+	OnNodes bool `cbor:",omitempty" json:",omitempty"`
 	// MaxBytes, unless it is zero, is the size at which the table takes no more cells. It is from cluster version 4 on.
 	MaxBytes int64 `cbor:",omitempty" json:",omitempty"`
 	// MaxFuture, unless it is zero, is how far ahead a new cell may be stamped. It is from cluster version 8 on.
@@ -152,6 +155,15 @@ func (t Table) Alter(changes []Change) (Table, error) {
 		return Table{}, err
 	}
 	return t, nil
+}
+
+// TierAfterMicros is TierAfter for the tablets. To them, a table that is OnNodes is tiered after longer than any cell can be old.
+func (t Table) TierAfterMicros() int64 {
+	const never = 1 << 62
+	if t.OnNodes {
+		return never
+	}
+	return t.TierAfter.Microseconds()
 }
 
 // checkTiering requires age limits, because only time windows move to the bucket.

@@ -93,7 +93,20 @@ var (
 	rowUnpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxUnpackedBytes))
 )
 
-// PackRows is the inverse of Unpack.
+// CheckPackable refuses rows that Unpack might, for their bytes or their number.
+func CheckPackable(rows []keys.Range) error {
+	const limit = maxUnpackedBytes / 4
+	bytes := 0
+	for _, r := range rows {
+		bytes += len(r.Start) + len(r.End) + DropRangeBytes
+	}
+	if bytes > limit {
+		return errs.New(errs.Invalid, "the ranges of one request take %d bytes, and the limit is %d: send them in parts", bytes, limit)
+	}
+	return nil
+}
+
+// PackRows is the inverse of Unpack, for rows that have passed CheckPackable.
 func PackRows(rows keys.Set) PackedRows { return rowPacker.EncodeAll(codec.Marshal(rows), nil) }
 
 // Unpack fails with errs.Corrupt.

@@ -1,0 +1,47 @@
+package schema
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+)
+
+// Positions is a list in JSON, but for the masters' records, which have it packed into a fifth of the bytes.
+type Positions []Position
+
+// Pack returns three varints for each position: its partition less that of the one before, its Next and its Epoch.
+func (ps Positions) Pack() (packed []byte) {
+	var before int32
+	for _, p := range ps {
+		packed = binary.AppendVarint(packed, int64(p.Partition-before))
+		packed = binary.AppendVarint(packed, p.Next)
+		packed = binary.AppendVarint(packed, int64(p.Epoch))
+		before = p.Partition
+	}
+	return packed
+}
+
+// UnmarshalJSON takes a list, or the bytes of Pack.
+func (ps *Positions) UnmarshalJSON(data []byte) error {
+	if len(data) == 0 || data[0] != '"' {
+		return json.Unmarshal(data, (*[]Position)(ps))
+	}
+	var packed []byte
+	if err := json.Unmarshal(data, &packed); err != nil {
+		return err
+	}
+	*ps = nil
+	for partition := int32(0); len(packed) > 0; {
+		var numbers [3]int64
+		for i := range numbers {
+			number, size := binary.Varint(packed)
+			if size <= 0 {
+				return errors.New("the packed positions of some offsets are malformed")
+			}
+			numbers[i], packed = number, packed[size:]
+		}
+		partition += int32(numbers[0])
+		*ps = append(*ps, Position{Partition: partition, Next: numbers[1], Epoch: int32(numbers[2])})
+	}
+	return nil
+}
