@@ -79,7 +79,7 @@ func (r repeater) repeat(ctx context.Context, jobs []*job) error {
 			all = append(all, &series{job: j, crowded: true})
 		}
 	}
-	r.queue(ctx, ctx, preparations)
+	r.queue(ctx, ctx, preparations, false)
 	if slices.ContainsFunc(preparations, func(j *job) bool { return j.outcome != passed }) {
 		return r.report.summarize()
 	}
@@ -96,10 +96,16 @@ func (r repeater) repeat(ctx context.Context, jobs []*job) error {
 }
 
 // queue starts no job after starting has ended.
-func (r repeater) queue(ctx, starting context.Context, jobs []*job) {
+func (r repeater) queue(ctx, starting context.Context, jobs []*job, crowded bool) {
 	r.report.jobs = jobs
+	m := newMachine(r.cores, r.memory)
+	if crowded {
+		for _, set := range m.sets {
+			set.capacity *= burstiness // The tests get no slack from each other either.
+		}
+	}
 	run := func(_ context.Context, j *job, p place) result { return r.run(ctx, j, p) }
-	runQueue(starting, jobs, newMachine(r.cores, r.memory), run, r.report)
+	runQueue(starting, jobs, m, run, r.report)
 }
 
 // round gives each series the same share of the cores' time, and at least one run. So cheap tests need not wait for dear ones.
@@ -126,7 +132,7 @@ func (r repeater) round(ctx, starting context.Context, due []*series) error {
 			jobs, owners = append(jobs, s.next(i)), append(owners, s)
 		}
 	}
-	r.queue(ctx, starting, jobs)
+	r.queue(ctx, starting, jobs, due[0].crowded)
 	for i, j := range jobs {
 		if j.outcome == notRun {
 			continue
