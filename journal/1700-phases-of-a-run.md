@@ -26,6 +26,10 @@ In the model the builds take 9:48, and `compat` 3:00. Since it no longer builds,
 
 The phases, and a charge of 2. A simulation starts only while the builds leave cores free, since it can wait and the real-clock tests cannot begin. For the same reason preparations have the ordinary priority, and planted bugs a low one.
 
+**The 2,048 trials are back.** The tests that take a share of the budget cost 2,900 CPU seconds at 512, so with `TestEveryStep` this adds about 9,400. Eight more tests are cut into jobs, each with the 512 that it had.
+Their lines in `.ci/costs.tsv` were multiplied, and not measured. The model then gives 27:35 with the recorded costs, and 30:47 with the factor. `-quick`, a repeat and each round of a search keep 512, and the detector its budget.
+Nothing else that [1161](1161-a-gate-of-fifteen-minutes.md) cut fits: all of `test/sim` under the detector is recorded at 8,400 CPU seconds, and `test/e2e` at 3,900.
+
 The runner was also read for other causes of failures by chance. None of these has been seen to fail a run:
 
 | what | change |

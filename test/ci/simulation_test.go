@@ -14,7 +14,7 @@ func TestTheTestsThatThePlanNamesExist(t *testing.T) {
 	t.Chdir("../..")
 	packages, err := listPackages()
 	testkit.Check(t, err)
-	names := slices.Concat(alwaysRaced, longModels)
+	names := slices.Concat(alwaysRaced, longModels, cutByBudget)
 	for name := range shards {
 		names = append(names, name)
 	}
