@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -250,6 +251,40 @@ func TestBugTheRecordNamesFoldersThatWereLeftAndLettersOfAnyName(t *testing.T) {
 		f.must(err)
 		r := f.lastRecord()
 		testkit.Equal(t, "the holders", fmt.Sprint(r.OffsiteCopies, r.DeadLetters), fmt.Sprint([]string{moved.URL, left}, []string{"second-mapping-dead-letters"}))
+	})
+}
+
+// B1264.
+func TestBugTheRecordNamesCopiesWhoseSourcesHaveGone(t *testing.T) {
+	s := calm()
+	s.bucket = world.NewBucket()
+	onFleet(t, s, 20, nil, func(f *fleet) {
+		ctx, began := f.within(time.Hour), time.Now()
+		f.backUp()
+		f.must(f.admin.RestoreTable(ctx, "between", "backup0", tern.RestoreOptions{}))
+		f.startCopy(onRequest)
+		f.syncCopy()
+		_, err := f.admin.RestoreOffsite(ctx, "shipped", "between", time.Now().Add(time.Second), tern.RestoreOptions{})
+		f.must(cmp.Or(err, f.admin.DropTable(ctx, "between")))
+		d := f.dropDevice(7)
+		testkit.Equal(t, "the tables", fmt.Sprint(f.lastRecord().RestoredTables), "[shipped]")
+
+		f.compact(d.rows)
+		f.eventually(erasureLimit, func(context.Context) error {
+			if f.lastRecord().Erased.IsZero() {
+				return errors.New(f.lastRecord().WaitsFor)
+			}
+			return nil
+		})
+		f.must(f.admin.DropTable(ctx, fleetTable))
+		f.must(f.admin.RestoreTable(ctx, fleetTable, "backup0", tern.RestoreOptions{}))
+		_, err = f.admin.CreateBackup(ctx, "later", fleetTable, time.Time{})
+		f.must(err)
+		drops, err := f.admin.DropsSince(ctx, fleetTable, began)
+		if f.must(err); len(drops) != 1 || !slices.Contains(drops[0].Backups, "later") {
+			t.Errorf("the drops are %+v", drops)
+		}
+		f.must(f.admin.DropRows(ctx, fleetTable, rowSet(d.rows))) // As the model has it.
 	})
 }
 

@@ -20,7 +20,7 @@ func (t *Manager) Import(ctx context.Context, old, wanted []schema.Table, foundi
 	var records []registry.Table
 	var begun []schema.Table
 	for i, table := range wanted {
-		record, err := t.begin(ctx, registry.Table{Table: table, Origin: old[i].Name, Founding: founding})
+		record, err := t.begin(ctx, registry.Table{Table: table, Origin: t.originOf(ctx, old[i]), Founding: founding})
 		if err != nil {
 			return err
 		}
@@ -37,4 +37,14 @@ func (t *Manager) Import(ctx context.Context, old, wanted []schema.Table, foundi
 		}
 	}
 	return nil
+}
+
+// originOf goes as far back as is known, so that the link outlasts the tables in between. A point has no origins.
+func (t *Manager) originOf(ctx context.Context, old schema.Table) string {
+	if here, err := t.Registry.Table(ctx, old.Name); err == nil && here.ID == old.ID && here.Origin != "" {
+		return here.Origin
+	} else if old.Backup != nil {
+		return old.Backup.Table
+	}
+	return old.Name
 }

@@ -58,6 +58,8 @@ type Holder struct {
 	Since  int64
 	Stream ids.Stream `cbor:",omitempty"`
 	Table  ids.Table  `cbor:",omitempty"`
+	// SinceOf, unless it is zero, is the only table of that name for which Since holds. That was restored, and may have any rows of the earlier ones.
+	SinceOf ids.Table `cbor:",omitempty"`
 }
 
 // HolderKind says what a Holder is.
@@ -77,7 +79,7 @@ func (h Holder) MayHold(d *Drop) bool {
 	if h.Kind == InStream { // It has its ID from the same sequence as tickets.
 		return d.Ended == 0 || h.Since <= d.Ended && uint64(h.Stream) < uint64(d.Ticket)
 	}
-	return d.Erased == 0 || !d.Complete || h.Since <= d.Erased
+	return d.Erased == 0 || !d.Complete || h.Since <= d.Erased || h.SinceOf != 0 && h.SinceOf != d.Table
 }
 
 // PackedRows is a keys.Set as CBOR, in one Zstandard frame.

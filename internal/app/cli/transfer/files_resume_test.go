@@ -107,3 +107,14 @@ func TestBugAFinishedFileThatIsWrittenAgainUndoesADelete(t *testing.T) {
 		testkit.KnownBug(t, 1256)("the table has %q", cells)
 	}
 }
+
+// The second and third file are read side by side, so neither finds the other's column in the table.
+func TestBugFilesSideBySideAddColumnsThatDifferOnlyInCase(t *testing.T) {
+	s := newFileSet(t, "a,1800000000s,1\n", "", "")
+	for i, column := range []string{"Speed", "speed"} {
+		testkit.Check(t, os.WriteFile(s.paths[i+1], []byte("id,time,"+column+"\nb,1800000000s,1\n"), 0o600))
+	}
+	if err := s.run(); err == nil {
+		testkit.KnownBug(t, 1265)("the table has %q", s.cells("t"))
+	}
+}
