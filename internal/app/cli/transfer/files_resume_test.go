@@ -43,7 +43,8 @@ func (s *fileSet) run() error {
 	fl.Begin = func(string) (*Import, error) {
 		m, err := mapping.New("{id}", "time", "f", s.times)
 		return &Import{
-			Job: Job{Table: "t", Format: CSV}, Readings: &Readings{Mapping: m}, Times: s.times, OnNote: func(string) {}, OnBad: func(int64, int64, error) {},
+			Job:      Job{Table: "t", Format: s.files.Format},
+			Readings: &Readings{Mapping: m}, Times: s.times, OnNote: func(string) {}, OnBad: func(int64, int64, error) {},
 		}, err
 	}
 	fl.Judge = func(_ string, im *Import) error {
@@ -110,9 +111,10 @@ func TestBugAFinishedFileThatIsWrittenAgainUndoesADelete(t *testing.T) {
 
 // The second and third file are read side by side, so neither finds the other's column in the table.
 func TestBugFilesSideBySideAddColumnsThatDifferOnlyInCase(t *testing.T) {
-	s := newFileSet(t, "a,1800000000s,1\n", "", "")
-	for i, column := range []string{"Speed", "speed"} {
-		testkit.Check(t, os.WriteFile(s.paths[i+1], []byte("id,time,"+column+"\nb,1800000000s,1\n"), 0o600))
+	s := newFileSet(t, "", "", "")
+	s.files.Format = JSONLines
+	for i, column := range []string{"fuel", "Speed", "speed"} {
+		testkit.Check(t, os.WriteFile(s.paths[i], fmt.Appendf(nil, `{"id":"k%d","time":"1800000000s",%q:1}`, i, column), 0o600))
 	}
 	if err := s.run(); err == nil {
 		testkit.KnownBug(t, 1265)("the table has %q", s.cells("t"))
