@@ -40,8 +40,9 @@ func (s *server) clusterTime(_ context.Context, request *wire.TimeRequest) (*wir
 	if err != nil {
 		return nil, err
 	}
-	reply := &wire.ServerTime{Micros: now, Unlisted: s.unlisted.Load() || s.stale()}
-	for _, other := range s.roster.All() {
+	roster, unlisted := s.listed()
+	reply := &wire.ServerTime{Micros: now, Unlisted: unlisted || s.stale()}
+	for _, other := range roster {
 		if other.Addr != s.Addr {
 			reply.Others = append(reply.Others, other.Addr)
 		}

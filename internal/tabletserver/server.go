@@ -113,7 +113,8 @@ type server struct {
 	longScans longScans
 	arrivals  relay.MoveLog
 	reserved  reservations
-	unlisted  atomic.Bool // See watchDepartures.
+
+	departures atomic.Pointer[departures]
 
 	takePulse func(_ *incarnation, mark uint64) *control.Pulse // Set before any call is answered.
 	meter     health.Meter
