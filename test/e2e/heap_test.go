@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	encoding "encoding/binary"
 	"errors"
 	"fmt"
@@ -63,6 +64,10 @@ var heapVariants = map[string]heapVariant{
 // gauge returns the value of a metric that has no labels.
 func (r *rig) gauge(node local.Node, name string) int64 {
 	_, page := httpGet(node.HTTP, "/metrics")
+	return r.gaugeOn(page, node, name)
+}
+
+func (r *rig) gaugeOn(page string, node local.Node, name string) int64 {
 	match := regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindStringSubmatch(page)
 	if match == nil {
 		r.Fatalf("%s has no metric %s", node.Name, name)
@@ -72,10 +77,16 @@ func (r *rig) gauge(node local.Node, name string) int64 {
 	return int64(value)
 }
 
+// heapReading is a server's live heap, and what its memtables reported in the same scrape.
+type heapReading struct{ heap, memtables int64 }
+
+// rest does not change when a memtable is packed or flushed, as the catalog's may be at any time.
+func (h heapReading) rest() int64 { return h.heap - h.memtables }
+
 // liveHeap is the least of several readings, since one may meet the 3 to 5 MB of a listing of the catalog.
 // Each collects garbage twice, which also empties every sync.Pool.
-func (r *rig) liveHeap(node local.Node) int64 {
-	var readings [5]int64
+func (r *rig) liveHeap(node local.Node) heapReading {
+	var readings [5]heapReading
 	for i := range readings {
 		time.Sleep(30 * time.Millisecond)
 		for range 2 {
@@ -83,9 +94,10 @@ func (r *rig) liveHeap(node local.Node) int64 {
 				r.Fatalf("asking %s to collect garbage: status %d", node.Name, code)
 			}
 		}
-		readings[i] = r.gauge(node, "go_memstats_heap_alloc_bytes")
+		_, page := httpGet(node.HTTP, "/metrics")
+		readings[i] = heapReading{r.gaugeOn(page, node, "go_memstats_heap_alloc_bytes"), r.gaugeOn(page, node, "tern_server_buffer_bytes")}
 	}
-	return slices.Min(readings[:])
+	return slices.MinFunc(readings[:], func(a, b heapReading) int { return cmp.Compare(a.rest(), b.rest()) })
 }
 
 // heapRig is one server with the table "t".
@@ -109,7 +121,7 @@ func newHeapRig(t *testing.T, tablets int, cacheBytes int64) *heapRig {
 		cuts = append(cuts, deviceKey(i*heapDevices/tablets))
 	}
 	r.must(r.client.CreateTable(r.ctx, api.Schema{Name: "t", Families: []api.Family{{Name: "f"}}}, cuts...))
-	r.empty = r.liveHeap(r.server)
+	r.empty = r.liveHeap(r.server).heap
 	return r
 }
 
@@ -123,7 +135,7 @@ func (r *heapRig) fill(v heapVariant) {
 	}
 }
 
-// check returns how much the live heap has grown.
+// check returns the live heap outside the memtables.
 func (r *heapRig) check(when string) int64 {
 	// Nothing counts the connections, the catalog rows or the end of the log.
 	const slackBytes, slackPerTablet = 10 << 20, 3 << 10
@@ -133,13 +145,13 @@ func (r *heapRig) check(when string) int64 {
 		}
 		return nil
 	})
-	memtables := r.gauge(r.server, "tern_server_buffer_bytes")
-	heap := r.liveHeap(r.server) - r.empty
+	now := r.liveHeap(r.server)
+	heap, memtables := now.heap-r.empty, now.memtables
 	r.Logf("%s, the heap has grown by %d bytes. The memtables report %d, and the cache may have %d", when, heap, memtables, r.cacheBytes)
 	if heap > memtables*21/20+r.cacheBytes+slackBytes+slackPerTablet*int64(r.tablets) {
 		r.Errorf("%s, the server holds memory that it does not count", when)
 	}
-	return heap
+	return now.rest()
 }
 
 func TestAServersLiveHeapIsWhatItAccountsFor(t *testing.T) {
@@ -268,7 +280,7 @@ func TestAServerWhoseBudgetsExceedItsMemoryUsesLessOfThem(t *testing.T) {
 		r.write(1000)
 	}
 	r.verify()
-	if heap := r.liveHeap(r.node("server-1")); heap > limit {
+	if heap := r.liveHeap(r.node("server-1")).heap; heap > limit {
 		t.Errorf("the live heap has %d bytes, and the limit is %d", heap, limit)
 	}
 	r.must(lacks(r.logOf("server-1"), []string{"memory is short"}))
