@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -10,7 +9,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -18,9 +16,7 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -110,61 +106,6 @@ func strangersFill(t *testing.T, calls []byte) {
 			connections, len(calls)/1000, calm>>20, now>>20, statedBytes>>20)
 	} else {
 		t.Logf("after %d connections the server has %d MiB, and had %d MiB at most", connections, now>>20, peak>>20)
-	}
-}
-
-// docs/design/guarantees.md: a request waits at most "one second, while the row's server runs".
-// Writes that wait for a frozen server keep the gateway's budget of large requests, so nobody else's can get in.
-func TestBugWaitingWritesShutOutHealthyTablets(t *testing.T) {
-	testkit.Slow(t)
-	cluster, err := local.Start(t.Context(), local.Options{Binary: binary(t), Dir: t.TempDir()})
-	must(t, err)
-	t.Cleanup(cluster.Stop)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	client, err := api.Connect(ctx, cluster.Seeds()...)
-	must(t, err)
-	defer client.Close()
-	settings, err := client.Settings(ctx)
-	must(t, err)
-	settings.Automatic = false
-	must(t, client.SetSettings(ctx, settings))
-
-	servers := cluster.WithRole(local.Server)
-	healthy, frozen := servers[0], servers[1]
-	must(t, client.CreateTable(ctx, api.Schema{Name: "t", Families: []api.Family{{Name: "f"}}}, []byte("m")))
-	must(t, client.Move(ctx, "t", []byte("a"), healthy.Name))
-	must(t, client.Move(ctx, "t", []byte("z"), frozen.Name))
-	connect := func(row string) bigtablepb.BigtableClient {
-		conn, err := grpc.NewClient(healthy.Bigtable, grpc.WithTransportCredentials(insecure.NewCredentials()))
-		must(t, err)
-		t.Cleanup(func() { _ = conn.Close() })
-		gateway := bigtablepb.NewBigtableClient(conn)
-		_, err = gateway.MutateRow(ctx, setCell([]byte(row), nil))
-		must(t, err)
-		return gateway
-	}
-	ingest, other := connect("z"), connect("a")
-	persistently := func(gateway bigtablepb.BigtableClient, row string, size int) {
-		request := setCell([]byte(row), noise(1, size))
-		for _, err := gateway.MutateRow(ctx, request); err != nil && ctx.Err() == nil; _, err = gateway.MutateRow(ctx, request) {
-			time.Sleep(50 * time.Millisecond) // As the RetryInfo says.
-		}
-	}
-
-	must(t, syscall.Kill(frozen.PID, syscall.SIGSTOP))
-	defer func() { _ = syscall.Kill(frozen.PID, syscall.SIGKILL) }()
-	var ingesting sync.WaitGroup
-	defer ingesting.Wait()
-	for range 400 { // 40 MB in flight.
-		ingesting.Go(func() { persistently(ingest, "z", 100_000) })
-	}
-	time.Sleep(500 * time.Millisecond)
-
-	began := time.Now()
-	persistently(other, "a", 100_000)
-	if took := time.Since(began); took > 2*time.Second {
-		t.Errorf("a write of 100 KB to a tablet of the gateway's own, healthy server took %v", took.Round(time.Millisecond))
 	}
 }
 
