@@ -21,13 +21,12 @@ import (
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/gateway/bigtable"
 	"github.com/terntables/tern/internal/observe/metrics"
-	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/test/clustertest"
 )
 
 // gateway starts one, and connects to it.
 func (r *rig) gateway() *grpc.ClientConn {
-	listener, err := rpc.TCP{}.Listen("127.0.0.1:0")
+	listener, err := r.Network.Listen(r.Stores.NewAddr())
 	r.must(err)
 	native := client.New(r.pool, r.Seeds())
 	ctx, stop := context.WithCancel(r.ctx)
@@ -35,7 +34,7 @@ func (r *rig) gateway() *grpc.ClientConn {
 	serving.Go(func() {
 		_ = bigtable.Serve(ctx, listener, native, slog.New(slog.DiscardHandler), metrics.NewCalls(nil, "gateway"))
 	})
-	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	conn, err := grpc.NewClient("passthrough:///"+listener.Addr().String(), grpc.WithContextDialer(r.Network.Dial), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	r.must(err)
 	r.t.Cleanup(func() { _ = conn.Close(); stop(); serving.Wait() })
 	return conn
@@ -49,44 +48,44 @@ func (r *rig) throughGateway(table string) *google.Table {
 	return c.Open(table)
 }
 
-// Increments are the test, since no client may send one twice.
+// Increments are the test, since no client may send one twice. A server that leaves gives its callers half a second to notice.
 func TestServersThatAreToldToStopHandOverUnnoticed(t *testing.T) {
-	testkit.OwnCores(t)
 	const tablets, step = 12, 100
-	r := startAlone(t, clustertest.Options{}) // A server that leaves gives its callers half a second to notice.
-	table := r.create("t", cuts(tablets, step)...)
-	gateway := r.throughGateway("t")
-	var counts [tablets]atomic.Int64
-	var stops []func()
-	for i := range tablets {
-		row := key(i * step)
-		stops = append(stops, r.repeatedly(time.Duration(i*i)*time.Millisecond/4, func() error {
-			if counts[i].Add(1)%2 == 0 {
-				return errors.Join(second(table.Increment(r.ctx, row, "f", []byte("n"), 1)), second(table.Get(r.ctx, row)))
-			}
-			change := google.NewReadModifyWrite()
-			change.Increment("f", "n", 1)
-			return errors.Join(second(gateway.ApplyReadModifyWrite(r.ctx, string(row), change)), second(gateway.ReadRow(r.ctx, string(row))))
-		}))
-	}
-	for i := range 4 {
-		r.move("t", key(0), r.StartServer())
-		r.stop(r.Servers[i])
-	}
-	for i, stop := range stops {
-		stop()
-		if sum, err := table.Increment(r.ctx, key(i*step), "f", []byte("n"), 0); err != nil || sum != counts[i].Load() {
-			t.Errorf("%d increments came to %d, %v", counts[i].Load(), sum, err)
+	onFakeClock(t, clustertest.Options{}, func(t *testing.T, r *rig) {
+		table := r.create("t", cuts(tablets, step)...)
+		gateway := r.throughGateway("t")
+		var counts [tablets]atomic.Int64
+		var stops []func()
+		for i := range tablets {
+			row := key(i * step)
+			stops = append(stops, r.repeatedly(time.Duration(i*i)*time.Millisecond/4, func() error {
+				if counts[i].Add(1)%2 == 0 {
+					return errors.Join(second(table.Increment(r.ctx, row, "f", []byte("n"), 1)), second(table.Get(r.ctx, row)))
+				}
+				change := google.NewReadModifyWrite()
+				change.Increment("f", "n", 1)
+				return errors.Join(second(gateway.ApplyReadModifyWrite(r.ctx, string(row), change)), second(gateway.ReadRow(r.ctx, string(row))))
+			}))
 		}
-	}
-	const replay = `msg="recovering tablets"`
-	if r.Logged(replay) > 0 {
-		t.Error("a log was replayed")
-	}
-	r.kill(r.owner("t"))
-	if r.count(table); r.Logged(replay) == 0 {
-		t.Error("a crash was not logged as a replay, so the check above proves nothing")
-	}
+		for i := range 4 {
+			r.move("t", key(0), r.StartServer())
+			r.stop(r.Servers[i])
+		}
+		for i, stop := range stops {
+			stop()
+			if sum, err := table.Increment(r.ctx, key(i*step), "f", []byte("n"), 0); err != nil || sum != counts[i].Load() {
+				t.Errorf("%d increments came to %d, %v", counts[i].Load(), sum, err)
+			}
+		}
+		const replay = `msg="recovering tablets"`
+		if r.Logged(replay) > 0 {
+			t.Error("a log was replayed")
+		}
+		r.kill(r.owner("t"))
+		if r.count(table); r.Logged(replay) == 0 {
+			t.Error("a crash was not logged as a replay, so the check above proves nothing")
+		}
+	})
 }
 
 func TestScansReturnEachRowOnceThroughSplitsMovesAndMerges(t *testing.T) {

@@ -43,6 +43,8 @@ type Options struct {
 	SiftFrom                          int
 	LeaseTTL                          time.Duration // Of the masters and servers.
 
+	Network rpc.Network // Nil is TCP on loopback.
+
 	Clock clock.Machine // Of the masters and servers. May be nil.
 	// ServerClock, if not nil, is called for each server that is started, and replaces Clock there.
 	ServerClock func() clock.Machine
@@ -66,6 +68,7 @@ func (s hookedKV) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.
 
 // Cluster is stopped when its test ends. Its methods are for one goroutine at a time.
 type Cluster struct {
+	Network  rpc.Network
 	Etcd     *memkv.Store
 	Registry *registry.Registry
 	Stores   *storetest.Cluster
@@ -88,11 +91,11 @@ type Node struct {
 // Start returns once every node is running, and the leading master has heard from every server.
 func Start(t testing.TB, o Options) *Cluster {
 	etcd := memkv.New()
-	c := &Cluster{Etcd: etcd, Registry: registry.New(etcd), t: t, options: o}
+	c := &Cluster{Network: cmp.Or[rpc.Network](o.Network, rpc.TCP{}), Etcd: etcd, Registry: registry.New(etcd), t: t, options: o}
 	if o.AfterTxn != nil {
 		c.Registry = registry.New(hookedKV{etcd, o.AfterTxn})
 	}
-	c.Stores = storetest.Start(t, c.Registry, rpc.TCP{}, cmp.Or(o.Stores, 3))
+	c.Stores = storetest.Start(t, c.Registry, c.Network, cmp.Or(o.Stores, 3))
 	t.Cleanup(func() {
 		for _, n := range slices.Concat(c.Masters, c.Servers) {
 			n.Kill()
@@ -205,7 +208,7 @@ func (o Options) RunServer(ctx context.Context, p Parts) error {
 }
 
 func (c *Cluster) start(name string, machine clock.Machine, run func(context.Context, Parts) error) *Node {
-	listener, err := rpc.TCP{}.Listen(c.Stores.NewAddr())
+	listener, err := c.Network.Listen(c.Stores.NewAddr())
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -217,7 +220,7 @@ func (c *Cluster) start(name string, machine clock.Machine, run func(context.Con
 	}
 	out := &output{t: c.t, diary: &c.diary}
 	p := Parts{
-		Name: name, Listener: listener, Pool: rpc.NewPool(rpc.TCP{}), Registry: c.Registry, Abort: abort, Ready: func() { close(ready) },
+		Name: name, Listener: listener, Pool: rpc.NewPool(c.Network), Registry: c.Registry, Abort: abort, Ready: func() { close(ready) },
 		Log: slog.New(slog.NewTextHandler(out, nil)).With("node", name), Clock: machine,
 	}
 	go func() {

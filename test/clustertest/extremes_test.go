@@ -55,19 +55,20 @@ func TestALookUpOfANegativeNumberOfTabletsIsRefused(t *testing.T) {
 
 // B258.
 func TestAPackedFieldThatComesAsAListIsRefused(t *testing.T) {
-	r := start(t, clustertest.Options{Servers: 1})
-	r.create("t")
-	at := r.rows(r.catalog(), "t")[0].Location
-	cells := blocktest.Block([]cell.Cell{{Row: key(1), Family: []byte("f"), Kind: cell.Put}}).Encode(nil, block.Fast)
-	shared := r.asLists(wire.SharedWrite{Table: at.Table, Cells: cells, Shares: wire.Shares{{Entries: 5}, {Entries: -4}}})
-	for name, err := range map[string]error{
-		"shares": r.sendRaw(at.Owner.Addr, string(wire.RelayWrite), shared),
-		"cuts":   r.sendRaw(r.Masters[0].Addr, string(wire.CreateTable), r.asLists(map[string]any{"Name": "u", "Cuts": cuts(3, 1)})),
-	} {
-		if !errs.Is(err, errs.Invalid) {
-			t.Errorf("%s: got %v", name, err)
+	onFakeClock(t, clustertest.Options{Servers: 1}, func(t *testing.T, r *rig) {
+		r.create("t")
+		at := r.rows(r.catalog(), "t")[0].Location
+		cells := blocktest.Block([]cell.Cell{{Row: key(1), Family: []byte("f"), Kind: cell.Put}}).Encode(nil, block.Fast)
+		shared := r.asLists(wire.SharedWrite{Table: at.Table, Cells: cells, Shares: wire.Shares{{Entries: 5}, {Entries: -4}}})
+		for name, err := range map[string]error{
+			"shares": r.sendRaw(at.Owner.Addr, string(wire.RelayWrite), shared),
+			"cuts":   r.sendRaw(r.Masters[0].Addr, string(wire.CreateTable), r.asLists(map[string]any{"Name": "u", "Cuts": cuts(3, 1)})),
+		} {
+			if !errs.Is(err, errs.Invalid) {
+				t.Errorf("%s: got %v", name, err)
+			}
 		}
-	}
+	})
 }
 
 var extremeNumbers = []int64{0, 1, 2, 3, 7, 12, -1, -2, math.MinInt64, math.MaxInt64, math.MaxInt32, 1 << 40}

@@ -156,70 +156,71 @@ func to[Request any](at wire.Location, request Request) control.For[Request] {
 }
 
 func TestMalformedRequestsAreRefused(t *testing.T) {
-	r := start(t, clustertest.Options{Servers: 1})
-	table := r.create("t")
-	at := r.rows(r.catalog(), "t")[0].Location
-	put := func(row []byte) cell.Cell { return cell.Cell{Row: row, Family: []byte("f"), Kind: cell.Put} }
-	cells := blocktest.Block([]cell.Cell{put(key(1)), put(key(2))}).Encode(nil, block.Fast)
-	opening := func(edit func(*catalog.Row)) any {
-		var row catalog.Row
-		row.Table, row.Version = at.Table+1, 1
-		edit(&row)
-		return to(at, control.OpenRequest{Tables: []schema.Table{{ID: row.Table, Version: 2}}, Rows: []catalog.Row{row}})
-	}
-	swapping := func(key, stored []byte) any {
-		return []catalog.Change{{Edits: []catalog.Edit{{Key: key, Stored: stored}}}}
-	}
-	for name, bad := range map[string]struct {
-		method  string
-		request any
-	}{
-		"cells cut short":      {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells[:len(cells)-1]}},
-		"too few entries":      {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{1}}},
-		"too many entries":     {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{1, math.MaxInt}}},
-		"negative entry":       {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{-1, 3}}},
-		"lowest entry":         {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{math.MinInt, 2}}},
-		"huge left-out entry":  {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{1, -math.MaxInt}}},
-		"empty entry":          {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{-1, 0, 1}}},
-		"too few, left out":    {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{-1}}},
-		"no shares":            {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells}},
-		"empty share":          {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells, Shares: wire.Shares{{Entries: 2}, {}}}},
-		"too large a share":    {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells, Shares: wire.Shares{{Entries: 3}}}},
-		"left out of a share":  {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells, Entries: []int{-1, 3}, Shares: wire.Shares{{Entries: 2}}}},
-		"half a delivery":      {string(relay.Deliver), map[int]any{4: []byte{1, 2, 3}}},
-		"write to the catalog": {string(wire.Write), wire.WriteRequest{Table: ids.Catalog, Cells: cells}},
-		"unknown kind":         {string(wire.CheckAndMutate), wire.CheckAndMutateRequest{Table: at.Table, Row: key(1), Else: []cell.Cell{put(nil), {Family: []byte("f"), Kind: 9}}}},
-		"no steps":             {string(wire.Modify), wire.ModifyRequest{Table: at.Table, Row: key(1)}},
-		"no puts":              {string(wire.PutIfAbsent), wire.PutIfAbsentRequest{Table: at.Table, Row: key(1)}},
-		"a delete if absent":   {string(wire.PutIfAbsent), wire.PutIfAbsentRequest{Table: at.Table, Row: key(1), Puts: []cell.Cell{{Kind: cell.DeleteRow}}}},
-		"no ranges":            {string(wire.Read), wire.ReadRequest{Table: at.Table}},
-		"ranges out of order":  {string(wire.Read), wire.ReadRequest{Table: at.Table, Ranges: keys.Set{keys.Single(key(2)), keys.Single(key(1))}}},
-		"order for nothing":    {string(control.Do), to(at, control.Order{})},
-		"open of nothing":      {string(control.Open), to(at, control.OpenRequest{})},
-		"open of no row":       {string(control.Open), opening(func(row *catalog.Row) { row.Table, row.Version = row.Table+1, 0 })},
-		"open of a lost era":   {string(control.Open), opening(func(row *catalog.Row) { row.Contents = tablet.Contents{RuleVersion: 3, Slices: []tablet.Slice{{}}} })},
-		"swap of nothing":      {string(catalog.Swap), []catalog.Change{{}}},
-		"swap for rubbish":     {string(catalog.Swap), swapping(wire.CatalogKey(at.Table, key(1)), []byte("rubbish"))},
-		"swap under a bad key": {string(catalog.Swap), swapping(make([]byte, 1<<17), new(catalog.Row).Encode())},
-	} {
-		if err := r.sendRaw(at.Owner.Addr, bad.method, codec.Marshal(bad.request)); !errs.Is(err, errs.Invalid) {
-			t.Errorf("%s: got %.200v, want a refusal", name, err)
+	onFakeClock(t, clustertest.Options{Servers: 1}, func(t *testing.T, r *rig) {
+		table := r.create("t")
+		at := r.rows(r.catalog(), "t")[0].Location
+		put := func(row []byte) cell.Cell { return cell.Cell{Row: row, Family: []byte("f"), Kind: cell.Put} }
+		cells := blocktest.Block([]cell.Cell{put(key(1)), put(key(2))}).Encode(nil, block.Fast)
+		opening := func(edit func(*catalog.Row)) any {
+			var row catalog.Row
+			row.Table, row.Version = at.Table+1, 1
+			edit(&row)
+			return to(at, control.OpenRequest{Tables: []schema.Table{{ID: row.Table, Version: 2}}, Rows: []catalog.Row{row}})
 		}
-	}
-	reply, err := wire.Write.Call(r.ctx, r.pool, at.Owner.Addr, &wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{2}})
-	if err != nil || len(reply.Failures) != 1 {
-		t.Errorf("an entry of two rows got %v, %v", reply, err)
-	}
-	for _, sizes := range [][]int{{-2}, {-1, -1}} {
-		reply, err := wire.Write.Call(r.ctx, r.pool, at.Owner.Addr, &wire.WriteRequest{Table: at.Table, Cells: cells, Entries: sizes})
-		if err != nil || len(reply.Failures) != 1 || len(reply.Failures[0].Entries) != len(sizes) {
-			t.Errorf("the left-out entries %v got %v, %v", sizes, reply, err)
+		swapping := func(key, stored []byte) any {
+			return []catalog.Change{{Edits: []catalog.Edit{{Key: key, Stored: stored}}}}
 		}
-	}
-	if n := r.count(table); n != 0 {
-		t.Errorf("%d rows were written", n)
-	}
-	r.sound()
+		for name, bad := range map[string]struct {
+			method  string
+			request any
+		}{
+			"cells cut short":      {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells[:len(cells)-1]}},
+			"too few entries":      {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{1}}},
+			"too many entries":     {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{1, math.MaxInt}}},
+			"negative entry":       {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{-1, 3}}},
+			"lowest entry":         {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{math.MinInt, 2}}},
+			"huge left-out entry":  {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{1, -math.MaxInt}}},
+			"empty entry":          {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{-1, 0, 1}}},
+			"too few, left out":    {string(wire.Write), wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{-1}}},
+			"no shares":            {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells}},
+			"empty share":          {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells, Shares: wire.Shares{{Entries: 2}, {}}}},
+			"too large a share":    {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells, Shares: wire.Shares{{Entries: 3}}}},
+			"left out of a share":  {string(wire.RelayWrite), wire.SharedWrite{Table: at.Table, Cells: cells, Entries: []int{-1, 3}, Shares: wire.Shares{{Entries: 2}}}},
+			"half a delivery":      {string(relay.Deliver), map[int]any{4: []byte{1, 2, 3}}},
+			"write to the catalog": {string(wire.Write), wire.WriteRequest{Table: ids.Catalog, Cells: cells}},
+			"unknown kind":         {string(wire.CheckAndMutate), wire.CheckAndMutateRequest{Table: at.Table, Row: key(1), Else: []cell.Cell{put(nil), {Family: []byte("f"), Kind: 9}}}},
+			"no steps":             {string(wire.Modify), wire.ModifyRequest{Table: at.Table, Row: key(1)}},
+			"no puts":              {string(wire.PutIfAbsent), wire.PutIfAbsentRequest{Table: at.Table, Row: key(1)}},
+			"a delete if absent":   {string(wire.PutIfAbsent), wire.PutIfAbsentRequest{Table: at.Table, Row: key(1), Puts: []cell.Cell{{Kind: cell.DeleteRow}}}},
+			"no ranges":            {string(wire.Read), wire.ReadRequest{Table: at.Table}},
+			"ranges out of order":  {string(wire.Read), wire.ReadRequest{Table: at.Table, Ranges: keys.Set{keys.Single(key(2)), keys.Single(key(1))}}},
+			"order for nothing":    {string(control.Do), to(at, control.Order{})},
+			"open of nothing":      {string(control.Open), to(at, control.OpenRequest{})},
+			"open of no row":       {string(control.Open), opening(func(row *catalog.Row) { row.Table, row.Version = row.Table+1, 0 })},
+			"open of a lost era":   {string(control.Open), opening(func(row *catalog.Row) { row.Contents = tablet.Contents{RuleVersion: 3, Slices: []tablet.Slice{{}}} })},
+			"swap of nothing":      {string(catalog.Swap), []catalog.Change{{}}},
+			"swap for rubbish":     {string(catalog.Swap), swapping(wire.CatalogKey(at.Table, key(1)), []byte("rubbish"))},
+			"swap under a bad key": {string(catalog.Swap), swapping(make([]byte, 1<<17), new(catalog.Row).Encode())},
+		} {
+			if err := r.sendRaw(at.Owner.Addr, bad.method, codec.Marshal(bad.request)); !errs.Is(err, errs.Invalid) {
+				t.Errorf("%s: got %.200v, want a refusal", name, err)
+			}
+		}
+		reply, err := wire.Write.Call(r.ctx, r.pool, at.Owner.Addr, &wire.WriteRequest{Table: at.Table, Cells: cells, Entries: []int{2}})
+		if err != nil || len(reply.Failures) != 1 {
+			t.Errorf("an entry of two rows got %v, %v", reply, err)
+		}
+		for _, sizes := range [][]int{{-2}, {-1, -1}} {
+			reply, err := wire.Write.Call(r.ctx, r.pool, at.Owner.Addr, &wire.WriteRequest{Table: at.Table, Cells: cells, Entries: sizes})
+			if err != nil || len(reply.Failures) != 1 || len(reply.Failures[0].Entries) != len(sizes) {
+				t.Errorf("the left-out entries %v got %v, %v", sizes, reply, err)
+			}
+		}
+		if n := r.count(table); n != 0 {
+			t.Errorf("%d rows were written", n)
+		}
+		r.sound()
+	})
 }
 
 // Such a ticket would stay with the tablet, and keep out every later drop.

@@ -49,7 +49,8 @@ func startAlone(t *testing.T, o clustertest.Options) *rig {
 }
 
 func startUnder(ctx context.Context, t testing.TB, o clustertest.Options) *rig {
-	r := &rig{Cluster: clustertest.Start(t, o), t: t, ctx: ctx, pool: rpc.NewPool(rpc.TCP{}), dead: map[*clustertest.Node]bool{}}
+	c := clustertest.Start(t, o)
+	r := &rig{Cluster: c, t: t, ctx: ctx, pool: rpc.NewPool(c.Network), dead: map[*clustertest.Node]bool{}}
 	t.Cleanup(r.pool.Close)
 	r.connect()
 	return r
@@ -57,7 +58,7 @@ func startUnder(ctx context.Context, t testing.TB, o clustertest.Options) *rig {
 
 func (r *rig) connect() {
 	var err error
-	r.client, err = tern.Connect(r.ctx, r.Seeds()...)
+	r.client, err = tern.Connect(rpc.WithNetwork(r.ctx, r.Network), r.Seeds()...)
 	r.must(err)
 	r.t.Cleanup(r.client.Close)
 }

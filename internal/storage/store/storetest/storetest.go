@@ -57,9 +57,12 @@ type Node struct {
 	gate    gate
 }
 
-// Start returns once count nodes are serving.
+// Start returns once count nodes are serving. A network that has no real ports may bring its own NewAddr.
 func Start(t testing.TB, reg *registry.Registry, network rpc.Network, count int) *Cluster {
 	c := &Cluster{Registry: reg, Pool: rpc.NewPool(network), NewAddr: testkit.Addrs(t), t: t, network: network}
+	if own, ok := network.(interface{ NewAddr() string }); ok {
+		c.NewAddr = own.NewAddr
+	}
 	t.Cleanup(c.Pool.Close)
 	testkit.Check(t, reg.Found(t.Context(), "TEST"))
 	for i := range count {
