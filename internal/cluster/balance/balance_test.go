@@ -71,6 +71,18 @@ func TestANewServerGetsItsShareAndNoMoreMoves(t *testing.T) {
 	}
 }
 
+// B1137. The new server's load is within the line, or beyond it and on a tablet that cannot be split.
+func TestBugANewServerWithSomeLoadGetsNoIdleTablets(t *testing.T) {
+	for _, load := range []float64{5000, 6500, 100_000} {
+		for _, slight := range []float64{0, 0.01} {
+			c := cluster{tablets(400, slight, 0), tablets(400, slight, 0), tablets(400, slight, 0), tablets(1, load, 0)}
+			if moved := c.settle(t); moved != len(c[3])-1 || moved < 240 || moved > 300 {
+				t.Errorf("with a load of %v, %d moves gave it %d of 1,200 tablets that have %v", load, moved, len(c[3])-1, slight)
+			}
+		}
+	}
+}
+
 func TestTheNeighboursOfAnUnsplittableTabletLeave(t *testing.T) {
 	c := cluster{append(tablets(1, 300_000, 0), tablets(10, 5000, 0)...), tablets(10, 5000, 0), tablets(10, 5000, 0)}
 	if c.settle(t); len(c[0]) != 1 || c[0][0].Load != 300_000 {

@@ -129,9 +129,17 @@ func Moves(servers []Server, limit int, last []Move) []Move {
 		return p.moves
 	}
 	p.even(Weight.size, meanSize, tolerance*meanSize, unfinished(false), func(from *Server, tablet Weight, to *Server) bool {
+		if nextToNothing(tablet.Load, slack/2, max(from.Tablets, to.Tablets)) { // No move for load would take it back.
+			return true
+		}
 		return to.Load+tablet.Load <= meanLoad+slack/2 && from.Load-tablet.Load >= min(to.Load, meanLoad-slack/2)
 	})
 	return p.moves
+}
+
+// nextToNothing reports whether all of a server's tablets would close little of a gap, if each carried only so much.
+func nextToNothing(carried, gap float64, tablets int) bool {
+	return carried*float64(20*max(tablets, 10)) < gap
 }
 
 type planner struct {
@@ -193,8 +201,7 @@ func (p *planner) best(from, to int, gap float64, measure func(Weight) float64,
 	least := math.Inf(1)
 	for i, tablet := range p.servers[from].Movable {
 		w := measure(tablet)
-		// One that carries next to nothing is not worth its move either.
-		useful := w <= usefulShare*gap && w*float64(20*max(p.servers[from].Tablets, 10)) >= gap
+		useful := w <= usefulShare*gap && !nextToNothing(w, gap, p.servers[from].Tablets)
 		if left := math.Abs(gap - 2*w); useful && left < least && !p.taken[[2]int{from, i}] &&
 			allowed(&p.servers[from], tablet, &p.servers[to]) {
 			move, found, least = Move{From: from, Tablet: i, To: to}, true, left
