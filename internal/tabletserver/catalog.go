@@ -24,17 +24,6 @@ import (
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
 
-// One catalog.List returns about this much, having looked at no more than so many rows and bytes.
-// A page that outlasts its call is asked for again, and so never comes.
-const (
-	listBytes     = 2 << 20
-	listRows      = 50_000
-	listSeenBytes = 8 << 20
-	listRests     = time.Second // For which a list that is bulk work may be held back.
-	// rowsPerStint take a few hundred microseconds to read.
-	rowsPerStint = 32
-)
-
 // bulkLookUp is how many tablets a look-up must ask for to be answered from incarnation.locations.
 const bulkLookUp = 100
 
@@ -131,28 +120,6 @@ func tableKeys(ofCatalog keys.Range, table ids.Table) (within keys.Range) {
 		within.End = cut
 	}
 	return within
-}
-
-func (s *server) list(ctx context.Context, request *catalog.ListRequest) (*catalog.ListReply, error) {
-	reply := new(catalog.ListReply)
-	size, rows, seen := 0, 0, 0
-	task, rested := s.Scheduler.Begin(ctx), time.Duration(0)
-	return reply, s.walk(ctx, &wire.LocateRequest{Table: request.Table, Key: request.Range.Start},
-		func(head *catalog.Head, stored []byte) bool {
-			if seen += len(stored); !request.Skip.Has(head) {
-				if request.Skip.Bodies {
-					stored = catalog.WithoutContents(stored)
-				}
-				reply.Stored, size = append(reply.Stored, slices.Clone(stored)), size+len(stored)
-			}
-			reply.End, rows = head.Range.End, rows+1
-			if request.Skip.Bulk {
-				rested += task.Yield()
-			} else if rows%rowsPerStint == 0 {
-				s.Scheduler.GiveWay()
-			}
-			return keys.CompareEnds(reply.End, request.Range.End) < 0 && size < listBytes && rows < listRows && seen < listSeenBytes && rested < listRests
-		}, func() {})
 }
 
 // walk visits the row of the tablet that a request asks for, and then those that
@@ -274,7 +241,7 @@ func (s *server) creatable(ctx context.Context, changes []catalog.Change) (map[i
 	if !slices.ContainsFunc(changes, func(c catalog.Change) bool { return c.Creates() }) {
 		return nil, nil
 	}
-	records, err := s.Registry.Tables(ctx)
+	records, err := s.recordsOfCreated(ctx, changes)
 	if err != nil {
 		return nil, err
 	}
@@ -284,6 +251,26 @@ func (s *server) creatable(ctx context.Context, changes []catalog.Change) (map[i
 		creating[record.ID] = record.Stage == registry.Creating || record.Stage == registry.Ready && len(held) > 0
 	}
 	return creating, err
+}
+
+// recordsOfCreated returns at least the records of the tables that get first rows.
+func (s *server) recordsOfCreated(ctx context.Context, changes []catalog.Change) (records []registry.Table, _ error) {
+	read := map[string]bool{}
+	for _, change := range changes {
+		if !change.Creates() || read[change.Name] {
+			continue
+		}
+		if change.Name == "" {
+			return s.Registry.Tables(ctx)
+		}
+		read[change.Name] = true
+		if record, err := s.Registry.Table(ctx, change.Name); err == nil {
+			records = append(records, record)
+		} else if !errs.Is(err, errs.NotFound) {
+			return nil, err
+		}
+	}
+	return records, nil
 }
 
 func judge(ctx context.Context, tx *tabletgroup.Txn, change *catalog.Change) (_ catalog.Outcome, write bool, _ error) {

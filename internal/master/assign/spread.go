@@ -13,6 +13,7 @@ import (
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -53,7 +54,7 @@ func (a *Assigner) spreadCatalog(ctx context.Context) (putOff bool, _ error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, MoveTimeout)
 	defer cancel()
-	return a.takeAway(ctx, catalog.Table(), surplus, "its server had more than its share of the catalog"), nil
+	return a.takeAway(ctx, []schema.Table{catalog.Table()}, outlines(surplus), "its server had more than its share of the catalog"), nil
 }
 
 // CutCatalog cuts the catalog at some of its rows, given in order, and spreads it. That

@@ -64,7 +64,19 @@ func (a *Assigner) sweep(tables []schema.Table) bool {
 		return false
 	}
 	skip := catalog.Skip{Owners: a.running(membership), Bodies: true, Damage: true, Bulk: true}
+	sound := map[ids.Table]bool{}
+	for _, group := range a.Catalog.Together(tables) {
+		for id, rows := range a.Catalog.ListWhole(a.Ctx, group, skip) {
+			if len(rows) > 0 {
+				return false
+			}
+			sound[id] = true
+		}
+	}
 	for _, table := range tables {
+		if sound[table.ID] {
+			continue
+		}
 		skip.Schema = table.Version
 		for range a.Catalog.Scan(a.Ctx, table.ID, keys.Range{}, skip) { //nolint:errcheck // An error calls for a search, as a row does.
 			return false

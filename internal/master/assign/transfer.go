@@ -2,9 +2,11 @@ package assign
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -160,8 +162,12 @@ func (a *Assigner) Join(ctx context.Context, table schema.Table, left catalog.Ro
 	return len(remaining) == 0, err
 }
 
-// movesAtOnce bounds the tablets on their way from a server that is stopping.
-const movesAtOnce = 16
+const (
+	// movesAtOnce bounds the tablets on their way from a server that is stopping.
+	movesAtOnce = 16
+	// These bound the search for its tablets, since the catalog may have been let go.
+	listTimeout, listTimeoutPerTable = 2 * time.Second, 50 * time.Microsecond
+)
 
 // relieve takes tablets off the servers that are leaving. Those of the catalog
 // go last, since the others cannot leave without them.
@@ -183,48 +189,56 @@ func (a *Assigner) relieve(ctx context.Context, leaving func(*servermgr.Member) 
 		if err != nil {
 			return err
 		}
-		found := false
-		for _, table := range tables {
-			rows, err := a.leaversRows(ctx, table.ID, staying, leavers)
-			if a.Catalog.Dropped(ctx, table, err) {
-				continue
-			}
-			if err != nil {
-				return err
-			}
-			found = found || len(rows) > 0
-			a.takeAway(ctx, table, rows, "its server is leaving")
-		}
-		if found {
-			break
+		rows, err := a.leaversRows(ctx, tables, staying, leavers)
+		if len(rows) > 0 || err != nil {
+			a.takeAway(ctx, tables, rows, "its server is leaving")
+			return err
 		}
 	}
 	return nil
 }
 
-func (a *Assigner) leaversRows(ctx context.Context, table ids.Table, staying []ids.Incarnation, leavers map[ids.Incarnation]bool) ([]catalog.Row, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second) // The catalog may have been let go.
+// leaversRows returns those of the tables that can be read, and the failure of any other.
+func (a *Assigner) leaversRows(
+	ctx context.Context, tables []schema.Table, staying []ids.Incarnation, leavers map[ids.Incarnation]bool,
+) (rows []catalog.Outline, failure error) {
+	listing, cancel := context.WithTimeout(ctx, listTimeout+listTimeoutPerTable*time.Duration(len(tables)))
 	defer cancel()
-	rows, err := a.Catalog.Rows(ctx, table, keys.Range{}, catalog.Skip{Owners: staying, Bodies: true})
-	return slices.DeleteFunc(rows, func(row catalog.Row) bool { return !leavers[row.Owner.Incarnation] }), err
+	for i, l := range a.Catalog.OutlinesOfAll(listing, tables, catalog.Skip{Owners: staying, Bodies: true}) {
+		if err := cmp.Or(l.Err, l.Damage); err != nil && !a.Catalog.Dropped(ctx, tables[i], err) {
+			failure = err
+		}
+		rows = append(rows, slices.DeleteFunc(l.Rows, func(row catalog.Outline) bool { return !leavers[row.Owner.Incarnation] })...)
+	}
+	return rows, failure
 }
 
 // takeAway moves tablets, or just has them released if there is nowhere to go.
 // It reports whether some move was put off. Tablets that stay where they are will be found again.
-func (a *Assigner) takeAway(ctx context.Context, table schema.Table, rows []catalog.Row, why string) bool {
+func (a *Assigner) takeAway(ctx context.Context, tables []schema.Table, rows []catalog.Outline, why string) bool {
 	servers := a.serverMgr.Willing()
 	if len(rows) == 0 {
 		return false
 	}
 	if len(servers) == 0 {
-		_, _ = a.serverMgr.Order(ctx, rows, control.Order{Verb: control.Release})
+		byTable := map[ids.Table][]catalog.Row{}
+		for _, row := range rows {
+			byTable[row.Table] = append(byTable[row.Table], catalog.Row{Head: row.Head})
+		}
+		parallel.Each(movesAtOnce, slices.Collect(maps.Values(byTable)), func(_ int, rows []catalog.Row) {
+			_, _ = a.serverMgr.Order(ctx, rows, control.Order{Verb: control.Release})
+		})
 		a.Reassign()
 		return false
+	}
+	byID := make(map[ids.Table]*schema.Table, len(tables))
+	for i := range tables {
+		byID[tables[i].ID] = &tables[i]
 	}
 	var moving sync.WaitGroup
 	var putOff atomic.Bool
 	slots := make(chan struct{}, movesAtOnce)
-	workers, shares := deal(servers, outlines(rows), len(servers), len(rows), 1)
+	workers, shares := deal(servers, rows, len(servers), len(rows), 1)
 	for i, worker := range workers {
 		for _, row := range shares[i] {
 			slots <- struct{}{}
@@ -233,7 +247,7 @@ func (a *Assigner) takeAway(ctx context.Context, table schema.Table, rows []cata
 				if worker.Incarnation == row.Owner.Incarnation || !worker.Answering() || worker.Report().Leaving {
 					return
 				}
-				if err := a.Transfer(ctx, Move{Table: table, To: worker, Why: why}, catalog.Row{Head: row.Head}); errs.Is(err, errs.Busy) {
+				if err := a.Transfer(ctx, Move{Table: *byID[row.Table], To: worker, Why: why}, catalog.Row{Head: row.Head}); errs.Is(err, errs.Busy) {
 					putOff.Store(true)
 				}
 			})

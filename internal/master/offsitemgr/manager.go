@@ -8,8 +8,8 @@ import (
 	"crypto/rand"
 	"math"
 	mathrand "math/rand/v2"
-	"strings"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 

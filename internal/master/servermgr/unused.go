@@ -1,6 +1,7 @@
 package servermgr
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/registry"
-	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/storage/wal"
 )
@@ -55,14 +55,14 @@ func (sm *Manager) ownsTablets(ctx context.Context, log ids.Log) (bool, error) {
 		return false, err
 	}
 	others := slices.DeleteFunc(membership.Unsealed, func(id ids.Incarnation) bool { return id == log.Writer })
-	for _, table := range tables {
-		for row, err := range sm.Catalog.Scan(ctx, table.ID, keys.Range{}, catalog.Skip{Owners: others}) {
-			if err != nil {
-				return false, err
-			}
-			if row.Owner.Incarnation == log.Writer || row.Replay.Writer == log.Writer {
-				return true, nil
-			}
+	for _, l := range sm.Catalog.OutlinesOfAll(ctx, tables, catalog.Skip{Owners: others, Bodies: true}) {
+		if err := cmp.Or(l.Err, l.Damage); err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(l.Rows, func(row catalog.Outline) bool {
+			return row.Owner.Incarnation == log.Writer || row.Replay.Writer == log.Writer
+		}) {
+			return true, nil
 		}
 	}
 	if log.Group == ids.DataGroup {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/errs"
@@ -29,6 +30,8 @@ const (
 	// maxCreatingBytes bounds the sum of such commits, but for those of up to smallCreatedBytes, which never wait.
 	maxCreatingBytes  = 2 * maxCreatedBytes
 	smallCreatedBytes = 256 << 10
+	// launchWait is how long a new table may be unserved before the whole catalog is searched.
+	launchWait = time.Second
 )
 
 // CreateTable returns once the table is served.
@@ -149,15 +152,23 @@ func (t *Manager) reserve(ctx context.Context, name string, instance schema.Inst
 
 // begin gives a table its ID, and a record under which its rows can be created. Without an origin it begins empty.
 func (t *Manager) begin(ctx context.Context, record registry.Table) (_ registry.Table, err error) {
-	if err := t.beginning.Take(ctx, ""); err != nil {
+	if err := t.awaitBeginning(ctx); err != nil {
 		return registry.Table{}, err
 	}
-	defer t.beginning.Release("")
+	defer t.beginning.Release(1)
 	if record.ID, err = t.AsLeader.NewTableID(ctx); err != nil {
 		return registry.Table{}, err
 	}
 	record.Stage, record.BeganEmpty = registry.Creating, record.Origin == ""
 	return t.putWithOffsets(ctx, record)
+}
+
+// awaitBeginning takes t.beginning. Callers get it in order, so that none is passed over for long.
+func (t *Manager) awaitBeginning(ctx context.Context) error {
+	if err := t.beginning.Acquire(ctx, 1); err != nil {
+		return errs.New(errs.Busy, "other tables are being made: %w", err)
+	}
+	return nil
 }
 
 // launch shows clients a table that has all its rows, and waits until it is served.
@@ -166,8 +177,12 @@ func (t *Manager) launch(ctx context.Context, record registry.Table) error {
 	if _, err := t.AsLeader.PutTable(ctx, record); err != nil {
 		return err
 	}
-	t.assigner.Reassign()
+	search := time.AfterFunc(launchWait, t.assigner.Reassign)
+	t.assigner.Launch(ctx, record.Table)
 	_, err := t.serverMgr.OrderAll(ctx, record.ID, keys.Range{}, control.Order{Verb: control.Probe})
+	if err == nil {
+		search.Stop()
+	}
 	return err
 }
 

@@ -123,10 +123,10 @@ func (t *Manager) idsToErase(ctx context.Context, table ids.Table) (from, to ids
 	if held, err := t.Registry.DeletesHeld(ctx); held != "" || err != nil { // The records may lack tables that have rows.
 		return table, table + 1, err
 	}
-	if err := t.beginning.Take(ctx, ""); err != nil {
+	if err := t.awaitBeginning(ctx); err != nil {
 		return 0, 0, err
 	}
-	defer t.beginning.Release("")
+	defer t.beginning.Release(1)
 	to, err := t.AsLeader.NewTableID(ctx)
 	if err != nil {
 		return 0, 0, err

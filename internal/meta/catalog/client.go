@@ -51,6 +51,8 @@ type ListRequest struct {
 	Table ids.Table
 	Range keys.Range
 	Skip  Skip
+	// Whole, unless it is empty, asks instead for all the rows of some tables, in order of ID. Table is the first, and each has its own Skip.Schema.
+	Whole []TableVersion `cbor:",omitempty"`
 }
 
 // Skip describes rows that the caller has no use for: those that have one of
@@ -77,6 +79,8 @@ func (s *Skip) Has(h *Head) bool {
 type ListReply struct {
 	Stored [][]byte
 	End    []byte // Of the last tablet looked at.
+	// Whole answers ListRequest.Whole. It leaves out a table whose rows did not fit, or were not all there.
+	Whole []WholeTable `cbor:",omitempty"`
 }
 
 // Client is a node's way to the catalog.
