@@ -89,7 +89,7 @@ func TestBugMovesBackFillTheRecordOfTheTime(t *testing.T) {
 func withPartitions(name string, partitions int) Table {
 	feed := schema.FeedOffsets{Feed: schema.Feed{Topic: "fleet", TopicID: strings.Repeat("f", 32), Layout: "0123456789abcdef"}}
 	for p := range partitions {
-		feed.Positions = append(feed.Positions, schema.Position{Partition: int32(p), Next: 1<<40 + int64(p), Epoch: -1})
+		feed.Positions = append(feed.Positions, schema.Position{Partition: int32(p), Next: 1<<40 + int64(p), Epoch: -1, Sum: ^uint32(p)})
 	}
 	offsets := schema.Offsets{Coverage: schema.OffsetsComplete, Loss: 3, Feeds: []schema.FeedOffsets{feed}}
 	return Table{Table: schema.Table{Name: name, Offsets: offsets}, Stage: Ready}

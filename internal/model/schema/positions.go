@@ -6,16 +6,17 @@ import (
 	"errors"
 )
 
-// Positions is a list in JSON, but for the masters' records, which have it packed into a fifth of the bytes.
+// Positions is a list in JSON, but for the masters' records, which have it packed into a quarter of the bytes.
 type Positions []Position
 
-// Pack returns three varints for each position: its partition less that of the one before, its Next and its Epoch.
+// Pack returns four varints for each position: its partition less that of the one before, its Next, its Epoch and its Sum.
 func (ps Positions) Pack() (packed []byte) {
 	var before int32
 	for _, p := range ps {
 		packed = binary.AppendVarint(packed, int64(p.Partition-before))
 		packed = binary.AppendVarint(packed, p.Next)
 		packed = binary.AppendVarint(packed, int64(p.Epoch))
+		packed = binary.AppendVarint(packed, int64(p.Sum))
 		before = p.Partition
 	}
 	return packed
@@ -32,7 +33,7 @@ func (ps *Positions) UnmarshalJSON(data []byte) error {
 	}
 	*ps = nil
 	for partition := int32(0); len(packed) > 0; {
-		var numbers [3]int64
+		var numbers [4]int64
 		for i := range numbers {
 			number, size := binary.Varint(packed)
 			if size <= 0 {
@@ -41,7 +42,7 @@ func (ps *Positions) UnmarshalJSON(data []byte) error {
 			numbers[i], packed = number, packed[size:]
 		}
 		partition += int32(numbers[0])
-		*ps = append(*ps, Position{Partition: partition, Next: numbers[1], Epoch: int32(numbers[2])})
+		*ps = append(*ps, Position{Partition: partition, Next: numbers[1], Epoch: int32(numbers[2]), Sum: uint32(numbers[3])})
 	}
 	return nil
 }
