@@ -172,7 +172,7 @@ groups:
           summary: "The bridge {{ $labels.instance }} has stopped, or cannot reach its broker. Read its log."
 
       - alert: TernIngestBehind
-        expr: tern_ingest_lag_seconds > 60 or (tern_ingest_lag_messages > 0 and rate(tern_ingest_written_total[5m]) == 0)
+        expr: tern_ingest_lag_seconds > 60 or tern_ingest_stalled_messages > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -16,6 +16,9 @@ tests:
       - {series: 'tern_ingest_lag_seconds', values: 1x118 90 150}
       - {series: 'tern_ingest_lag_messages', values: 50000x120}
       - {series: 'tern_ingest_written_total', values: 0+3000000x120}
+      - {series: 'tern_ingest_stalled_messages', values: 0x120}
+      - {series: 'tern_ingest_lag_messages{instance="spare"}', values: 50x120} # B1139.
+      - {series: 'tern_ingest_written_total{instance="spare"}', values: 0x120}
       - {series: 'tern_ingest_set_aside_total{reason="bad"}', values: 7x120}
       - {series: 'tern_store_used_bytes', values: 50x120}
       - {series: 'tern_store_size_bytes', values: 100x120}
@@ -119,8 +122,7 @@ tests:
       - {series: 'up{job="tern-ingest", instance="stopped"}', values: 0x20}
       - {series: 'tern_ingest_broker_up{instance="cut off"}', values: 0x20}
       - {series: 'tern_ingest_lag_seconds{instance="slow"}', values: 0+30x20}
-      - {series: 'tern_ingest_lag_messages{instance="stuck"}', values: 9x20}
-      - {series: 'tern_ingest_written_total{instance="stuck"}', values: 100x20}
+      - {series: 'tern_ingest_stalled_messages{instance="stuck"}', values: 9x20}
       - {series: 'tern_ingest_set_aside_total{reason="bad"}', values: 0x10 1x10}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing", alertname=~"TernIngest.*"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 5}]}

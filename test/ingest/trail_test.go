@@ -194,22 +194,6 @@ func TestBugAnOldQueueChangesNoLetterAndIsKeptIfTheTokenMayNotRead(t *testing.T)
 	testkit.Equal(t, "the letters that a replay leaves: the old draft's", r.letterCount(), 1)
 }
 
-// A limit. The bad message ends the bridge once the round's rows are written. A row that is then deleted looks like one that was never written.
-func TestAnMQTTRoundThatIsCutShortIsWrittenAgain(t *testing.T) {
-	t.Parallel()
-	mosquitto, r := startMosquitto(t, "", ""), newSmallRig(t)
-	r.bridge("%s", mosquitto.command()).stop()
-	testkit.Check(t, mosquitto.publisher()(t.Context(), message{"a", []byte("bad")}, reading("truck0", nine, `"x"`)))
-	eventually(t, "both have come in one round", func() bool {
-		r.tern("%s --max-bad 1", mosquitto.command()).exits(1, "in a row are bad")
-		return r.having("x") == 1
-	})
-	r.tern("delete readings truck0" + nineInKey).exits(0)
-	b := r.bridge("%s", mosquitto.command())
-	b.until("the round has come again", func() bool { return b.written() == 1 })
-	testkit.Equal(t, "the readings", r.having("x"), 1)
-}
-
 // B722. The link breaks twice while the bridge holds messages, so the broker sends them three times.
 func TestBugMessagesThatTheBridgeStillHoldsComeAgainAndLeaveNoLetters(t *testing.T) {
 	t.Parallel()

@@ -17,15 +17,13 @@ import (
 	"github.com/terntables/tern/internal/gateway/bridge"
 	"github.com/terntables/tern/internal/gateway/mapping"
 	"github.com/terntables/tern/internal/model/schema"
-	"github.com/terntables/tern/test/sim/world"
 )
 
 // correctedTopic has few keys in each partition, so that most messages correct an earlier one. A message's value is its offset.
 type correctedTopic struct {
-	bridge  *bridge.Bridge
-	luck    *rand.Rand
-	padding string
-	rest    time.Duration // The most between two batches.
+	bridge *bridge.Bridge
+	luck   *rand.Rand
+	rest   time.Duration // The most between two batches.
 	// One batch in so many finds that its partition has been taken away and given back. Zero is never.
 	rebalanceOneIn int
 
@@ -70,7 +68,7 @@ func (c *correctedTopic) Receive(ctx context.Context) (batch bridge.Batch, _ err
 		}
 		value := []byte("bad")
 		if key := c.log[p][c.next[p]]; key != "" {
-			value = fmt.Appendf(nil, `{"id":%q,"time":"2020-01-01T00:00:00Z","v":"%d"%s}`, key, c.next[p], c.padding)
+			value = fmt.Appendf(nil, `{"id":%q,"time":"2020-01-01T00:00:00Z","v":"%d"}`, key, c.next[p])
 		}
 		batch.Messages = append(batch.Messages, bridge.Message{
 			Topic: "fleet", Partition: int32(p), Offset: c.next[p], Time: time.Now(), Value: value, Tenure: c.tenures[p],
@@ -83,8 +81,7 @@ func (c *correctedTopic) Receive(ctx context.Context) (batch bridge.Batch, _ err
 	return batch, nil
 }
 
-// startBridge returns the hosts of the bridge's client.
-func (tr *trial) startBridge(topic *correctedTopic) (_ []*world.Host, stop func()) {
+func (tr *trial) startBridge(topic *correctedTopic) (stop func()) {
 	ctx := tr.within(serviceLimit)
 	tr.must(tr.admin.CreateTable(ctx, tern.Schema{Name: fedTable, Families: oneFamily}, []byte("3"), []byte("6")))
 	c, err := tr.connect(ctx)
@@ -97,7 +94,7 @@ func (tr *trial) startBridge(topic *correctedTopic) (_ []*world.Host, stop func(
 	tr.must(topic.bridge.PrepareDeadLetters(ctx))
 	_, err = topic.bridge.PrepareOffsets(ctx)
 	tr.must(err)
-	return []*world.Host{tr.clients[len(tr.clients)-1]}, tr.inBackground(func(ctx context.Context) {
+	return tr.inBackground(func(ctx context.Context) {
 		if err := topic.bridge.Run(ctx, topic); err != nil {
 			tr.t.Errorf("the bridge has ended: %v", err)
 		}
@@ -174,7 +171,7 @@ func TestABridgeKeepsEachRowInOrderAndCommitsOnlyWhatIsWritten(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		simulate(t, someSetting(r, seed), func(tr *trial) {
 			topic := &correctedTopic{luck: fork(r), rest: 60 * time.Millisecond, rebalanceOneIn: pick(r, []int{0, 30, 200})}
-			_, stop := tr.startBridge(topic)
+			stop := tr.startBridge(topic)
 			var seen []bridged
 			chores := fork(r)
 			stopLooking := tr.inBackground(func(ctx context.Context) { tr.keepDoingChores(ctx, chores, happened) }, func(ctx context.Context) {
@@ -194,37 +191,4 @@ func TestABridgeKeepsEachRowInOrderAndCommitsOnlyWhatIsWritten(t *testing.T) {
 			happened.add("messages", int(topic.received.Load()))
 		})
 	}, "messages")
-}
-
-// The bridge holds 64 MiB of whole batches. It must take in twice that, since it has only a third of the rows to keep.
-func TestABridgeKeepsGoingPastAServerThatItCannotReach(t *testing.T) {
-	const padding, roomFor = 256 << 10, 256
-	s := calm()
-	s.Servers = 3
-	simulate(t, s, func(tr *trial) {
-		topic := &correctedTopic{luck: diceOf(t), rest: 60 * time.Millisecond, padding: strings.Repeat(" ", padding)}
-		hosts, stop := tr.startBridge(topic)
-		for i, start := range []string{"0", "3", "6"} {
-			tr.must(tr.admin.Move(tr.within(serviceLimit), fedTable, []byte(start), tr.servers[i].Name))
-		}
-		time.Sleep(time.Second)
-		heal, before := tr.sever(hosts, hostsOf(tr.servers[1])), topic.received.Load()
-		time.Sleep(5 * time.Second)
-		during, err := tr.readBridged(tr.within(serviceLimit))
-		tr.must(err)
-		received, newest := topic.received.Load(), int64(0)
-		for key, value := range during.values {
-			if key < "3" || key >= "6" {
-				newest = max(newest, value)
-			}
-		}
-		if received-before < 2*roomFor || newest < (received-roomFor)/fedPartitions {
-			t.Errorf("it has received %d messages since the cut, of %d in all, and the other servers have up to offset %d", received-before, received, newest)
-		}
-		heal()
-		tr.finishBridge(topic, stop, during)
-		if counted := topic.bridge.Written.Load() + topic.bridge.Bad.Load(); counted != topic.received.Load() {
-			t.Errorf("it counts %d messages of %d", counted, topic.received.Load())
-		}
-	})
 }

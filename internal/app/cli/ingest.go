@@ -78,6 +78,8 @@ func (f *bridgeFlags) parse(table string, filters []string) (bridge.Options, err
 type subscription interface {
 	bridge.Subscription
 	Report(metrics.Report)
+	// IsInStep reports whether it knows where the bridge is, and delivers what the broker has beyond that.
+	IsInStep() bool
 	Close()
 }
 
@@ -139,7 +141,7 @@ func runBridge(ctx context.Context, b *bridge.Bridge, open subscribe, metricsAdd
 	if err != nil {
 		return err
 	}
-	metrics.AtScrape(registry, b.Report)
+	metrics.AtScrape(registry, func(report metrics.Report) { b.Report(report, from.IsInStep()) })
 	metrics.AtScrape(registry, from.Report)
 	b.Log.Info("writing what arrives", "table", b.Table, "dead_letters", b.DeadLetters)
 	err = b.Run(ctx, from)

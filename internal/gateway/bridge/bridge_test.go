@@ -83,7 +83,7 @@ func TestAMessageThatSeemsExpiredIsWrittenAndSetAside(t *testing.T) {
 	})
 	testkit.Check(t, err)
 	f := b.decode(arrival{Batch: Batch{Messages: []Message{{Value: []byte(`{"time":"2020-01-01T00:00:00Z","v":1}`)}}}})
-	testkit.Equal(t, "the rows to write", len(slices.Concat(f.byLane[:]...)), 1)
+	testkit.Equal(t, "the rows to write", len(slices.DeleteFunc(slices.Collect(round{f}.slots), func(s slot) bool { return !s.isDue() })), 1)
 	testkit.Equal(t, "whether it is set aside", errors.Is(f.why[0], errExpired), true)
 }
 

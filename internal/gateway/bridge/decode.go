@@ -9,7 +9,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,28 +40,41 @@ var (
 	errLeft = errors.New("it is left to the bridge's successor")
 )
 
-// flight is some messages of one batch, with their rows. Only the batch's last acknowledges anything.
+// flight is some messages of one batch, with their rows.
 type flight struct {
 	arrival
 	*rows
-	bytes     int          // That the rows take.
-	unwritten atomic.Int32 // The rows that the lanes have, or are about to be given.
-
-	// These are zero until it has shrunk: its bytes, what unwritten was then, and how many written messages it no longer has.
-	kept, keptUnwritten, gone int
+	bytes int // That the rows take.
 }
+
+// cut takes the first n messages out. Their rows last until the rest are recycled.
+func (f *flight) cut(n int) *flight {
+	r := f.rows
+	head := &rows{rows: r.rows[:n], why: r.why[:n], done: r.done[:n], outcomes: r.outcomes[:n], lanes: r.lanes[:n], isPart: true}
+	r.rows, r.why, r.done, r.outcomes, r.lanes = r.rows[n:], r.why[n:], r.done[n:], r.outcomes[n:], r.lanes[n:]
+	return &flight{arrival: f.arrival.cut(n), rows: head}
+}
+
+// outcome is what has become of a message's row.
+type outcome uint8
+
+const (
+	unwritten outcome = iota
+	durable
+	refused   // As invalid.
+	inherited // A predecessor has written it.
+)
 
 // rows is what a flight's messages are mapped to.
 type rows struct {
 	// Each has a slot for each message.
-	rows    []mapping.Row // With no key, if the message cannot be mapped.
-	why     []error       // The message is bad.
-	done    []bool        // The message may be an old one, so the MQTT session settles it and the round does not.
-	written []bool        // Its row is durable, or has been refused as invalid.
-	numbers []int         // In its lane.
+	rows     []mapping.Row // With no key, if the message cannot be mapped.
+	why      []error       // The message is bad.
+	done     []bool        // The message may be an old one, so the MQTT session settles it and the round does not.
+	outcomes []outcome
+	lanes    []uint8
 
-	byLane  [lanes][]int32
-	newest  tern.Timestamp
+	isPart  bool            // Of another's slices.
 	columns []mapping.Field // The rows have slices of it.
 }
 
@@ -72,16 +84,13 @@ var (
 )
 
 func (r *rows) recycle() {
-	if cap(r.columns) > keptColumns {
+	if r.isPart || cap(r.columns) > keptColumns {
 		return
 	}
 	clear(r.rows)
 	clear(r.why)
 	clear(r.columns)
-	r.rows, r.why, r.columns, r.newest = r.rows[:0], r.why[:0], r.columns[:0], 0
-	for i := range r.byLane {
-		r.byLane[i] = r.byLane[i][:0]
-	}
+	r.rows, r.why, r.lanes, r.columns = r.rows[:0], r.why[:0], r.lanes[:0], r.columns[:0]
 	spareRows.Put(r)
 }
 
@@ -141,14 +150,20 @@ func (b *Bridge) flights(rest arrival) iter.Seq[*flight] {
 	return func(yield func(*flight) bool) {
 		for {
 			f := b.decode(rest)
-			if rest.Messages = rest.Messages[len(f.Messages):]; !yield(f) || len(rest.Messages) == 0 {
+			if n := len(f.rows.rows); n < len(rest.Messages) {
+				f.arrival = rest.cut(n)
+			} else {
+				yield(f)
+				return
+			}
+			if !yield(f) {
 				return
 			}
 		}
 	}
 }
 
-// decode maps as many of a batch's first messages as fit a flight.
+// decode maps as many of a batch's first messages as fit a flight. If those are not all, the caller must cut the batch.
 func (b *Bridge) decode(a arrival) *flight {
 	d, r := b.takeDecoder(), spareRows.Get().(*rows)
 	defer b.decoders.Put(d)
@@ -156,13 +171,11 @@ func (b *Bridge) decode(a arrival) *flight {
 	for i := 0; i < len(a.Messages) && size < flightBytes; i++ {
 		row, err := d.rowOf(&a.Messages[i], b.Topics)
 		if err != nil {
-			r.rows, r.why = append(r.rows, mapping.Row{}), append(r.why, err)
+			r.rows, r.why, r.lanes = append(r.rows, mapping.Row{}), append(r.why, err), append(r.lanes, 0)
 			continue
 		}
 		r.columns = append(r.columns, row.Columns...)
-		row.Columns, r.newest = r.columns[len(r.columns)-len(row.Columns):], max(r.newest, row.Timestamp)
-		lane := &r.byLane[laneOf(row.Key)]
-		*lane = append(*lane, int32(i))
+		row.Columns, r.lanes = r.columns[len(r.columns)-len(row.Columns):], append(r.lanes, laneOf(row.Key))
 		size += len(row.Key)
 		for _, c := range row.Columns {
 			size += fieldBytes + len(c.Name)
@@ -175,11 +188,7 @@ func (b *Bridge) decode(a arrival) *flight {
 		r.rows, r.why = append(r.rows, row), append(r.why, err)
 	}
 	r.done = append(r.done[:0], make([]bool, len(r.rows))...)
-	r.written, r.numbers = append(r.written[:0], r.done...), append(r.numbers[:0], make([]int, len(r.rows))...)
-	if len(r.rows) < len(a.Messages) {
-		a.Batch = Batch{Messages: a.Messages[:len(r.rows)], Starts: a.Starts, Ack: func() {}}
-		a.rooms = nil
-	}
+	r.outcomes = append(r.outcomes[:0], make([]outcome, len(r.rows))...)
 	return &flight{arrival: a, rows: r, bytes: size}
 }
 

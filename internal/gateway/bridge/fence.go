@@ -8,7 +8,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,37 +22,15 @@ const confirmEvery = 100 * time.Millisecond
 // ErrAgain says that another bridge has come between, so that the work must begin again.
 var ErrAgain = errors.New("another bridge has come between")
 
-// Tenure is a time for which a bridge has a partition or a session. The messages that it holds at the end are left to its successor.
-type Tenure struct{ ended atomic.Bool }
-
-// End must be called before the bridge lets the partition go, or as soon as it finds that it has lost it.
-func (t *Tenure) End() { t.ended.Store(true) }
-
-func (t *Tenure) hasEnded() bool { return t != nil && t.ended.Load() }
-
 // fences is what a bridge keeps from one fence to the next. The zero value is ready.
 type fences struct {
 	sender    uint64
 	confirmed time.Time // When a call of Confirm began that has succeeded.
 }
 
-// fence is that of one stint.
-type fence struct {
-	giveUp  context.CancelCauseFunc
-	tenures sync.Map // Of all that it has been given to write, as keys.
-}
-
-// cover must be called before any of a round is written behind the fence. From then on the fence gives up
-// once it finds that one of the round's tenures has ended. Only afterwards are those left that have ended already.
-func (f *fence) cover(r round) {
-	for _, t := range r.tenures() {
-		f.tenures.LoadOrStore(t, nil)
-	}
-	r.leaveEnded()
-}
-
-// run calls write with a context whose writes undo none of a successor's. It ends that context if the stint has to be given up, and returns why.
-func (fs *fences) run(ctx context.Context, from Subscription, write func(context.Context, *fence) error) error {
+// run calls write with a context whose writes undo none of a successor's. It ends that context, and returns why, if it finds that
+// one of the round's tenures has ended. Those that have ended already are left out of the round, but only once the others are known.
+func (fs *fences) run(ctx context.Context, from Subscription, r round, write func(context.Context) error) error {
 	if now := time.Now(); now.Sub(fs.confirmed) >= confirmEvery {
 		if err := from.Confirm(ctx); err != nil {
 			return err
@@ -64,13 +42,12 @@ func (fs *fences) run(ctx context.Context, from Subscription, write func(context
 	}
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	f := &fence{giveUp: giveUp}
-	questions := sharedCall{call: func() error {
+	tenures := r.tenures()
+	r.leaveEnded()
+	questions := sharedCall{running: make(chan struct{}, 1), call: func() error {
 		err := from.Confirm(ctx)
-		for t := range f.tenures.Range {
-			if err == nil && t.(*Tenure).hasEnded() {
-				err = ErrAgain
-			}
+		if err == nil && slices.ContainsFunc(tenures, (*Tenure).HasEnded) {
+			err = ErrAgain
 		}
 		if err != nil {
 			giveUp(err)
@@ -82,7 +59,7 @@ func (fs *fences) run(ctx context.Context, from Subscription, write func(context
 			return errs.New(errs.Busy, "not sent, because the bridge may have been replaced: %w", err)
 		}
 		return nil
-	}}), f)
+	}}))
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -92,7 +69,7 @@ func (fs *fences) run(ctx context.Context, from Subscription, write func(context
 // sharedCall gives each caller the result of a call that began after it came. There is one at a time.
 type sharedCall struct {
 	call    func() error
-	running sync.Mutex
+	running chan struct{}          // A lock that may be held while the broker is away.
 	next    atomic.Pointer[result] // That of the call which has yet to begin.
 }
 
@@ -119,8 +96,8 @@ func (s *sharedCall) do(ctx context.Context) error {
 }
 
 func (s *sharedCall) run(r *result) {
-	s.running.Lock()
-	defer s.running.Unlock()
+	s.running <- struct{}{}
+	defer func() { <-s.running }()
 	s.next.Store(nil)
 	r.err = s.call()
 	close(r.done)

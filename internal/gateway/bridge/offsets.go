@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/ids"
@@ -18,6 +20,8 @@ import (
 type Commit struct {
 	schema.Offset
 	Tenure *Tenure
+	// IsMoved says of a start that it is not where the last tenure ended. What that wrote beyond its offset is then written again.
+	IsMoved bool
 }
 
 // PrepareOffsets makes the table of offsets if need be. It returns the name under which the bridge's table owns its offsets.
@@ -36,6 +40,7 @@ func (b *Bridge) PrepareOffsets(ctx context.Context) (owner string, _ error) {
 	}
 	offsets, err := b.readOffsets(ctx)
 	b.offsetsOwner, b.loss = wire.OffsetsOwner(cluster, b.tableID), offsets.Loss
+	b.checksumSeed = xxhash.Sum64(fmt.Appendf(nil, "%d %s", b.loss, b.Layout()))
 	return b.offsetsOwner, err
 }
 
@@ -95,10 +100,10 @@ func (b *Bridge) readOffsets(ctx context.Context) (offsets schema.Offsets, err e
 }
 
 // commit stores some offsets. It must be called behind the fence, so that it moves none of a successor's.
-func (b *Bridge) commit(ctx context.Context, commits []Commit) error {
+func (b *Bridge) commit(ctx context.Context, commits []Commit, areStarts bool) error {
 	var batch tern.Batch
 	for _, c := range commits {
-		if c.Tenure.hasEnded() {
+		if c.Tenure.HasEnded() {
 			continue
 		}
 		value, err := json.Marshal(c.Offset)
@@ -106,6 +111,9 @@ func (b *Bridge) commit(ctx context.Context, commits []Commit) error {
 			return err
 		}
 		batch.Add(wire.OffsetRow(b.offsetsOwner, c.Key()), tern.Put(wire.OffsetFamily, nil, 0, value))
+		if areStarts {
+			c.Tenure.addClaim(&batch)
+		}
 	}
 	return b.writeAll(ctx, b.Table+access.OffsetsSuffix, &batch)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Stamp is a random Subscription Identifier, which a bridge changes every few minutes. The broker stores it with each message that
-// it queues. It is spent once a message with a later one has been settled. If it comes again then, the broker has gone back.
+// it queues. It is spent once a message with a later one has been settled. If it then comes on another connection, the broker has gone back.
 type Stamp uint32
 
 // stampsPrefix begins the keys of the stamps' rows.
@@ -38,6 +38,10 @@ func (s *Session) stateOf(ctx context.Context, d Delivery) (stampState, error) {
 	state, known := s.trail.stamps[d.Stamp]
 	if known || d.Stamp == 0 {
 		return state, nil
+	}
+	if d.Revives {
+		s.trail.stamps[d.Stamp] = unspent
+		return unspent, nil
 	}
 	var err error
 	if state = unseen; !d.Current { // A current one has a row only if the same number was drawn before.
@@ -79,8 +83,13 @@ func (s *Session) noteStamps(d Delivery, trailRow string, changes *tern.Batch) {
 		s.trail.stamps[d.Stamp] = unspent
 		changes.Add(s.keyOf(d.Stamp), tern.DeleteRow(), tern.Put(wire.SessionFamily, firstColumn, 0, []byte(trailRow)))
 	}
+	if d.Revives && s.trail.stamps[d.Stamp] == unspent {
+		changes.Add(s.keyOf(d.Stamp), tern.DeleteColumn(wire.SessionFamily, spentColumn))
+	}
 	for _, stamp := range d.Spends {
-		delete(s.trail.stamps, stamp)
+		if s.trail.stamps[stamp] <= unseen { // One that was spent before this connection stays so, even if it is revived.
+			delete(s.trail.stamps, stamp)
+		}
 		changes.Put(s.keyOf(stamp), wire.SessionFamily, spentColumn, 0, nil)
 	}
 }

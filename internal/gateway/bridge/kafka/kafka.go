@@ -39,6 +39,8 @@ const (
 	maxAnswerBytes = 128 << 20
 	// DefaultBatchMiB does the same for a compressed one.
 	DefaultBatchMiB = maxAnswerBytes >> 20
+	// handOverGrace is how long a partition is kept for the round in progress. The client gives a rebalance 60 s.
+	handOverGrace = 45 * time.Second
 	// closeGrace is for the last commit, and for leaving the group.
 	closeGrace = 3 * time.Second
 )
@@ -73,7 +75,7 @@ type Source struct {
 	life   context.Context
 	stop   context.CancelFunc
 
-	lag      atomic.Pointer[float64] // Nil until it is known.
+	lag      atomic.Pointer[lag] // Nil unless it has been measured.
 	up       atomic.Bool
 	errorLog rate.Sometimes
 }
@@ -183,6 +185,9 @@ func (s *Source) Receive(ctx context.Context) (bridge.Batch, error) {
 			return batch, why
 		}
 		s.Log.Warn("joining the group anew", "why", context.Cause(m.fit))
+		if m.closeTenures(ctx, func(partition) bool { return true }); ctx.Err() != nil {
+			return batch, ctx.Err()
+		}
 		m.leave()
 		if err := s.join(); err != nil {
 			return batch, err
@@ -208,7 +213,5 @@ func (s *Source) Confirm(ctx context.Context) error {
 // Close commits what has been acknowledged, and leaves the group. Nothing more may be acknowledged.
 func (s *Source) Close() {
 	defer s.stop()
-	m := s.member.Load()
-	m.acked.Store(m.received.Load())
-	m.leave()
+	s.member.Load().leave()
 }

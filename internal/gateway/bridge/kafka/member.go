@@ -37,12 +37,14 @@ type member struct {
 	received, acked atomic.Int64        // Batches.
 	committing      *semaphore.Weighted // Keeps the commits in order.
 
-	mu            sync.Mutex // Guards the fields below, and those of the tenures.
-	topicIDs      map[string]topicID
-	clusterID     string // Kafka's.
-	tenures       map[partition]*tenure
-	unannounced   []*tenure // No batch has had their starts yet.
-	interruptPoll func()    // Ends receive's wait for messages.
+	mu sync.Mutex // Guards the fields below, and those of the tenures.
+	// isPlaced says that the group has given it its share of the partitions, and that it knows where it begins in each.
+	isPlaced, hasShare bool
+	topicIDs           map[string]topicID
+	clusterID          string // Kafka's.
+	tenures            map[partition]*tenure
+	unannounced        []*tenure // No batch has had their starts yet.
+	interruptPoll      func()    // Ends receive's wait for messages.
 }
 
 type partition struct {
@@ -61,6 +63,7 @@ type tenure struct {
 	next      schema.Position
 	toCommit  groupOffset // What Kafka should have.
 	committed groupOffset // What it has.
+	isMoved   bool        // It begins at Kafka's offset, and not at the table's.
 	isBlocked bool        // By a batch that is too large.
 
 	read       schema.Position // After the last record that has been fetched.
@@ -99,7 +102,7 @@ func (s *Source) join() error {
 		options = append(options, kgo.ConsumerGroup(s.Group), kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatEvery),
 			kgo.BlockRebalanceOnPoll(), // So a record is given the tenure that it was fetched in.
 			kgo.DisableAutoCommit(), kgo.OnOffsetsFetched(m.takeOver), kgo.AdjustFetchOffsetsFn(m.startsOf),
-			kgo.OnPartitionsAssigned(m.lookForRivals), kgo.OnPartitionsRevoked(m.handOver), kgo.OnPartitionsLost(m.forget))
+			kgo.OnPartitionsAssigned(m.noteShare), kgo.OnPartitionsRevoked(m.handOver), kgo.OnPartitionsLost(m.forget))
 	}
 	if _, err := kgo.NewClient(options...); err != nil {
 		stop()
@@ -112,6 +115,14 @@ func (s *Source) join() error {
 
 // OnNewClient implements [kgo.HookNewClient], which comes before any other call from the client.
 func (m *member) OnNewClient(client *kgo.Client) { m.client = client }
+
+// noteShare is told of each assignment, even an empty one. takeOver follows if it has new partitions.
+func (m *member) noteShare(ctx context.Context, client *kgo.Client, added map[string][]int32) {
+	m.mu.Lock()
+	m.isPlaced, m.hasShare = len(added) == 0 && (m.isPlaced || !m.hasShare), true
+	m.mu.Unlock()
+	m.lookForRivals(ctx, client)
+}
 
 // refusal returns why the member has retired, if a new one would fare no better.
 func (m *member) refusal() error {
@@ -203,7 +214,9 @@ func (m *member) batchOf(fetches kgo.Fetches) bridge.Batch {
 	defer m.mu.Unlock()
 	batch, ends := bridge.Batch{Messages: make([]bridge.Message, 0, fetches.NumRecords())}, map[*tenure]schema.Position{}
 	for _, t := range m.unannounced {
-		batch.Starts, ends[t] = append(batch.Starts, t.commitAt(t.next)), t.next
+		start := t.commitAt(t.next)
+		start.IsMoved = t.isMoved
+		batch.Starts, ends[t] = append(batch.Starts, start), t.next
 	}
 	m.unannounced = nil
 	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
@@ -227,30 +240,74 @@ func (m *member) batchOf(fetches kgo.Fetches) bridge.Batch {
 	})
 	m.received.Add(1)
 	batch.Ack = func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		for t, end := range ends {
-			if t.next = end; !t.isUnproven {
-				t.toCommit = m.groupOffsetAt(t.feed.Topic, end, m.Owner)
-			}
-		}
+		m.acknowledge(ends)
 		m.acked.Add(1)
 	}
+	messages := batch.Messages
+	batch.Through = func(n int) ([]bridge.Commit, func()) { return m.through(messages[:n], ends) }
 	return batch
 }
 
-func messageOf(r *kgo.Record, in *bridge.Tenure) bridge.Message {
-	return bridge.Message{Topic: r.Topic, Value: r.Value, Key: r.Key, Time: r.Timestamp, Partition: r.Partition, Offset: r.Offset, Tenure: in}
+// through implements [bridge.Batch.Through], for some messages of a batch that has these tenures.
+func (m *member) through(messages []bridge.Message, tenures map[*tenure]schema.Position) (commits []bridge.Commit, ack func()) {
+	last, ends := map[*bridge.Tenure]*bridge.Message{}, map[*tenure]schema.Position{}
+	for i := range messages {
+		last[messages[i].Tenure] = &messages[i]
+	}
+	for t := range tenures {
+		if l := last[&t.Tenure]; l != nil {
+			ends[t] = schema.Position{Partition: l.Partition, Next: l.Offset + 1, Epoch: l.Epoch, Sum: sumOf(l.Time, l.Key, l.Value)}
+			commits = append(commits, t.commitAt(ends[t]))
+		}
+	}
+	return commits, func() { m.acknowledge(ends) }
 }
 
-// handOver first lets the batches under way finish, so that the next owner repeats none. If the cluster is down, it does not wait for it.
+func (m *member) acknowledge(ends map[*tenure]schema.Position) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for t, end := range ends {
+		if t.HasEnded() { // Its messages have been left to the successor.
+			continue
+		}
+		if t.next = end; !t.isUnproven {
+			t.toCommit = m.groupOffsetAt(t.feed.Topic, end, m.Owner)
+		}
+	}
+}
+
+func messageOf(r *kgo.Record, in *bridge.Tenure) bridge.Message {
+	return bridge.Message{Topic: r.Topic, Value: r.Value, Key: r.Key, Time: r.Timestamp, Partition: r.Partition, Offset: r.Offset, Epoch: r.LeaderEpoch, Tenure: in}
+}
+
+// closeTenures lets the round in progress finish, so that the partitions' next owner repeats none of it. Later messages are left.
+func (m *member) closeTenures(ctx context.Context, chosen func(partition) bool) {
+	var closed []*tenure
+	m.mu.Lock()
+	for p, t := range m.tenures {
+		if chosen(p) {
+			t.Close()
+			closed = append(closed, t)
+		}
+	}
+	m.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, handOverGrace)
+	defer cancel()
+	for _, t := range closed {
+		for !t.HasEnded() {
+			if backoff.Sleep(ctx, 5*time.Millisecond) != nil {
+				m.Log.Warn("partitions are given up amid a round, which their next owner writes again")
+				return
+			}
+		}
+	}
+}
+
 func (m *member) handOver(ctx context.Context, client *kgo.Client, revoked map[string][]int32) {
 	if len(revoked) == 0 {
 		return
 	}
-	for received, began := m.received.Load(), time.Now(); m.acked.Load() < received && time.Since(began) < bridge.StopGrace && ctx.Err() == nil; {
-		time.Sleep(5 * time.Millisecond)
-	}
+	m.closeTenures(ctx, func(p partition) bool { return slices.Contains(revoked[p.topic], p.number) })
 	if err := m.commit(ctx, uncommitted); err != nil {
 		m.Log.Warn("Kafka has not been told the last offsets, so it may show too much lag", "err", err)
 	}

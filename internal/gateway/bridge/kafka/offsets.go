@@ -47,13 +47,6 @@ func (m *member) groupOffsetAt(topic string, at schema.Position, owner string) g
 	return groupOffset{at, url.Values{topicIDField: {m.topicIDs[topic].String()}, ownerField: {owner}, nextField: {fmt.Sprint(at.Next)}}.Encode()}
 }
 
-// isForeign reports whether an offset with this metadata is of another topic than the one that has the name now.
-func (m *member) isForeign(topic, metadata string) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return differ(fieldOf(metadata, topicIDField), cmp.Or(m.topicIDs[topic].String(), "deleted"))
-}
-
 // noteID retires the member if it has known the topic by another ID.
 func (m *member) noteID(topic string, id topicID) {
 	if id == (topicID{}) {
@@ -133,12 +126,13 @@ func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.Offs
 	defer m.mu.Unlock()
 	for p, t := range taken {
 		// Kafka's offset must keep its meaning until Tern has stored it, and is evidence until the start is proven.
-		if t.read, t.toCommit = t.next, t.committed; !t.isUnproven && !claims[p].isKafkas {
+		if t.read, t.toCommit = t.next, t.committed; !t.isUnproven && !t.isMoved {
 			t.toCommit = m.groupOffsetAt(p.topic, t.next, noOwner)
 		}
 		m.end(p)
 		m.tenures[p], m.unannounced = t, append(m.unannounced, t)
 	}
+	m.isPlaced = true
 	m.interruptPoll()
 	return nil
 }
@@ -162,7 +156,7 @@ func (m *member) claimAll(stored schema.Offsets, fetched *kmsg.OffsetFetchRespon
 				return nil, nil, err
 			}
 			at := partition{topic.Topic, p.Partition}
-			t.next, t.isUnproven = c.at, c.at.Next >= 0
+			t.next, t.isUnproven, t.isMoved = c.at, c.at.Next >= 0, c.isKafkas
 			taken[at], claims[at] = t, c
 		}
 	}

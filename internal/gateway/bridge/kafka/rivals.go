@@ -57,7 +57,7 @@ func (s *Source) conflictWith(other string) error {
 }
 
 // lookForRivals retires a new member if a rival, or a bridge of another table, is running. Those that were there first go on.
-func (m *member) lookForRivals(ctx context.Context, client *kgo.Client, _ map[string][]int32) {
+func (m *member) lookForRivals(ctx context.Context, client *kgo.Client) {
 	for began := time.Now(); !m.hasLooked.Load(); {
 		groups, err := kadm.NewClient(client).DescribeGroups(ctx, m.Group)
 		if err = cmp.Or(err, groups[m.Group].Err); err != nil && time.Since(began) < leaveGrace && backoff.Sleep(ctx, reportEvery) == nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/gateway/bridge"
 )
@@ -35,9 +36,9 @@ func TestAnAnswerToAnEarlierPingProvesNothing(t *testing.T) {
 		go c.keepPinging(t.Context())
 		go func() { _ = new(Source).read(t.Context(), c, false) }()
 		time.Sleep(5*pingEvery + time.Second)
-		testkit.Equal(t, "whether a live connection answers", c.Answers(t.Context()), true)
+		testkit.Equal(t, "whether a live connection answers", c.Probe(t.Context()), bridge.Alive)
 		silent.Store(true)
-		testkit.Equal(t, "whether a silent one does", c.Answers(t.Context()), false)
+		testkit.Equal(t, "whether a silent one does", c.Probe(t.Context()), bridge.Gone)
 	})
 }
 
@@ -104,4 +105,59 @@ func TestOnlyADuplicateOfAnUnacknowledgedPacketIsLeftOut(t *testing.T) {
 	testkit.Equal(t, "a message whose ID was free again", connect(false, "1a+", "2b"), "ab")
 	testkit.Equal(t, "those of a broker that has gone back", connect(false, "1x+", "2b"), "xb")
 	testkit.Equal(t, "those after one whose acknowledgement was lost", connect(false, "3d+", "1x+", "2b+"), "dxb")
+}
+
+// B1110. The broker has sent a backlog ahead of its answer, and the bridge takes none of it.
+func TestBugAFullBridgeHearsTheAnswerToItsPing(t *testing.T) {
+	for name, c := range map[string]struct {
+		messages, bytes int
+		hangsUp         bool
+		want            bridge.Liveness
+	}{
+		"the broker answers":       {5000, 200, false, bridge.Alive},
+		"the broker hangs up":      {5000, 200, true, bridge.Gone},
+		"the backlog is too large": {maxAheadBytes>>20 + 3, 1 << 20, false, bridge.Unsure},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			near, broker := net.Pipe()
+			defer func() { _ = near.Close() }()
+			go func() { _, _ = io.Copy(io.Discard, broker) }()
+			go func() {
+				for i := range c.messages {
+					_, _ = (&packets.Publish{Topic: fmt.Sprint(i), QoS: 1, PacketID: uint16(i + 1), Payload: make([]byte, c.bytes)}).WriteTo(broker)
+				}
+				if !c.hangsUp {
+					_, _ = new(packets.Pingresp).WriteTo(broker)
+				}
+				_ = broker.Close()
+			}()
+			s, link := &Source{batches: make(chan bridge.Batch), noteStarted: func() {}}, &conn{Conn: near, in: bufio.NewReader(near), asked: notify.NewSignal()}
+			go func() { _ = s.read(t.Context(), link, false) }()
+			synctest.Wait()
+			began := time.Now()
+			testkit.Equal(t, "what a probe finds if "+name, link.Probe(t.Context()), c.want)
+			testkit.Equal(t, "whether it has timed out", time.Since(began) >= connectTimeout, false)
+			for next := 0; next < c.messages; {
+				for _, m := range (<-s.batches).Messages {
+					testkit.Equal(t, "the next message", m.Topic, fmt.Sprint(next))
+					next++
+				}
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}
+
+// B1111.
+func TestBugAStampThatIsOvertakenIsRevived(t *testing.T) {
+	var s stamps
+	const backlog bridge.Stamp = maxStamp + 1
+	describe := func(stamp bridge.Stamp) string {
+		var d bridge.Delivery
+		s.describe(stamp, &d)
+		return fmt.Sprint(len(d.Spends), d.Revives)
+	}
+	live := bridge.Stamp(s.draw())
+	got := []string{describe(backlog), describe(live), describe(backlog), describe(live), describe(backlog), describe(bridge.Stamp(s.draw()))}
+	testkit.Equal(t, "what each spends and revives", fmt.Sprint(got), "[0 false 1 false 0 true 0 false 0 false 2 false]")
 }

@@ -56,6 +56,7 @@ type Source struct {
 	wasSubscribed bool
 	held          held // Only the reader of a connection uses it.
 	up            atomic.Bool
+	isInStep      atomic.Bool
 	running       sync.WaitGroup
 	awaitsCluster atomic.Bool
 	lastFailure   atomic.Pointer[error]
@@ -147,6 +148,9 @@ func (s *Source) Close() {
 	s.stop(nil)
 	s.running.Wait()
 }
+
+// IsInStep reports whether the broker has answered the subscription, which it does after the first messages that it has queued. A standby has none.
+func (s *Source) IsInStep() bool { return s.up.Load() && s.isInStep.Load() }
 
 // Report gives the source's metrics to a scrape.
 func (s *Source) Report(report metrics.Report) {

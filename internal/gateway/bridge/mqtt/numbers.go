@@ -38,7 +38,11 @@ func (n *numbering) distinct(id uint16) uint16 {
 // stamps follows those of one connection. Only these are sure to be one broker's, since a session's name may be in use at several.
 type stamps struct {
 	current atomic.Uint32
-	seen    []bridge.Stamp // Those that are not yet spent. Only the connection's reader uses it.
+
+	// Only the connection's reader uses these.
+	seen      []bridge.Stamp // Those that are not yet spent.
+	spentBy   map[bridge.Stamp]bridge.Stamp
+	overtaker bridge.Stamp // It has come before the end of an earlier one, so it spends no more.
 }
 
 func (s *stamps) draw() uint32 {
@@ -46,14 +50,23 @@ func (s *stamps) draw() uint32 {
 	return s.current.Load()
 }
 
-// describe takes the stamp of each message in turn.
+// describe takes the stamp of each message in turn. MQTT orders only the messages of one topic and publisher, so a spent stamp may come again.
 func (s *stamps) describe(stamp bridge.Stamp, d *bridge.Delivery) {
 	if !slices.Contains(s.seen, stamp) {
 		s.seen = append(s.seen, stamp)
+		if _, d.Revives = s.spentBy[stamp]; d.Revives {
+			s.overtaker = s.spentBy[stamp]
+		}
 	}
-	if d.Stamp, d.Current = stamp, uint32(stamp) == s.current.Load(); d.Current && len(s.seen) > 1 {
-		d.Spends = slices.DeleteFunc(s.seen, func(other bridge.Stamp) bool { return other == stamp })
-		s.seen = []bridge.Stamp{stamp}
+	if d.Stamp, d.Current = stamp, uint32(stamp) == s.current.Load(); !d.Current || len(s.seen) == 1 || stamp == s.overtaker {
+		return
+	}
+	d.Spends = slices.DeleteFunc(s.seen, func(other bridge.Stamp) bool { return other == stamp })
+	if s.seen = []bridge.Stamp{stamp}; s.spentBy == nil {
+		s.spentBy = map[bridge.Stamp]bridge.Stamp{}
+	}
+	for _, spent := range d.Spends {
+		s.spentBy[spent] = stamp
 	}
 }
 

@@ -1,0 +1,89 @@
+package bridge
+
+// MQTT's part in the record of a partial round. Nothing proves that a message is one of those, and not a new one with the same bytes.
+// So the successor takes it for an old one, which is kept as a dead letter unless the table has it.
+
+import (
+	"context"
+	"encoding/binary"
+	"net/url"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/rpc/wire"
+)
+
+// cutShort is the messages that were written in a round which was not acknowledged. Only rounds use it.
+type cutShort struct {
+	// hasCome has the footprints of those that are not yet settled, with no packet IDs, and whether they have come again.
+	hasCome map[uint64]bool
+	// The broker sends them first. So the record is deleted once so many more messages have been settled, if not before.
+	within   int
+	isStored bool
+}
+
+func (s *Session) cutShortKey() []byte {
+	return []byte("written/" + url.PathEscape(s.Name) + "/" + s.Broker)
+}
+
+func (s *Session) recordCutShort(ctx context.Context, written []slot) error {
+	var footprints []byte
+	for _, slot := range written {
+		footprints = binary.BigEndian.AppendUint64(footprints, slot.message().footprint()&^packetIDBits)
+	}
+	var put tern.Batch
+	put.Put(s.cutShortKey(), wire.RecentFamily, []byte(s.id), tern.ServerTime, footprints)
+	s.trail.cutShort.isStored = true
+	return s.bridge.writeAllBy(ctx, s.pinned(), s.table, &put)
+}
+
+// recallCutShort marks the messages that the record has as done. It reads that at the start of a connection.
+func (s *Session) recallCutShort(ctx context.Context, r round, resumes bool) error {
+	c := &s.trail.cutShort
+	if resumes {
+		var row tern.Row
+		err := s.bridge.persist(ctx, func() (err error) {
+			row, err = s.pinned().Table(s.table).Get(ctx, s.cutShortKey(), tern.Where(tern.Newest(1)))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		*c = cutShort{hasCome: map[uint64]bool{}, within: 2 * largestRound, isStored: len(row.Cells) > 0}
+		for _, cell := range row.Cells {
+			for value := cell.Value; len(value) >= 8; value = value[8:] {
+				c.hasCome[binary.BigEndian.Uint64(value)] = false
+			}
+		}
+	}
+	if len(c.hasCome) == 0 {
+		return nil
+	}
+	for slot := range r.slots {
+		footprint := slot.message().footprint() &^ packetIDBits
+		if hasCome, has := c.hasCome[footprint]; has && !hasCome && !slot.message().Tenure.HasEnded() {
+			c.hasCome[footprint], slot.done[slot.index] = true, true
+		}
+	}
+	return nil
+}
+
+// settleCutShort adds the record's deletion, if a round leaves no need for it.
+func (s *Session) settleCutShort(r round, changes *tern.Batch) {
+	c := &s.trail.cutShort
+	if !c.isStored {
+		return
+	}
+	for slot := range r.slots {
+		if slot.message().Tenure.HasEnded() { // The record may be of this very round, and for the successor.
+			c.isStored = false
+			return
+		}
+		if c.within--; slot.done[slot.index] {
+			delete(c.hasCome, slot.message().footprint()&^packetIDBits)
+		}
+	}
+	if len(c.hasCome) == 0 || c.within <= 0 {
+		*c = cutShort{}
+		changes.Add(s.cutShortKey(), tern.DeleteRow())
+	}
+}

@@ -1,0 +1,53 @@
+package bridge
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/testkit"
+	"github.com/terntables/tern/internal/gateway/mapping"
+	"github.com/terntables/tern/test/clustertest"
+)
+
+// B1111. The trail no longer has the backlog's first message, so a spent stamp would make dead letters of the rest.
+func TestBugAStampThatComesAgainOnItsConnectionShowsNoOldQueue(t *testing.T) {
+	ctx := t.Context()
+	client, err := tern.Connect(ctx, clustertest.Start(t, clustertest.Options{}).Seeds()...)
+	testkit.Check(t, err)
+	defer client.Close()
+	testkit.Check(t, client.CreateTable(ctx, tern.Schema{Name: "t", Families: []tern.Family{{Name: "f"}}}))
+	m, err := mapping.New("{id}", "time", "", mapping.Times{})
+	testkit.Check(t, err)
+	b, err := New(ctx, Options{Client: client, Table: "t", Mapping: m, Log: slog.New(slog.DiscardHandler)})
+	testkit.Check(t, err)
+	s, err := b.OpenSession(ctx, SessionOptions{Name: "s"})
+	testkit.Check(t, err)
+	seemsOld := func(d Delivery) bool {
+		r := roundOf(t, new(Bridge), "a", nil)
+		r[0].Messages[0].Delivery = d
+		testkit.Check(t, s.recall(ctx, r))
+		testkit.Check(t, s.remember(ctx, r))
+		testkit.Check(t, client.DropRows(ctx, s.table, tern.Prefix([]byte(trailsPrefix))))
+		return r[0].done[0]
+	}
+	const backlog, live Stamp = 1, 2
+	overtakes := Delivery{Stamp: live, Current: true, Spends: []Stamp{backlog}}
+	for i, step := range []struct {
+		Delivery
+		isOld bool
+	}{
+		{Delivery{Stamp: backlog, Resumes: true}, false},
+		{overtakes, false},
+		{Delivery{Stamp: backlog, Revives: true}, false},
+		{Delivery{Stamp: backlog, Resumes: true}, false},
+		{overtakes, false},
+		{Delivery{Stamp: backlog, Resumes: true}, true}, // The broker has gone back.
+		{overtakes, false},
+		{Delivery{Stamp: backlog, Revives: true}, true},
+	} {
+		if seemsOld(step.Delivery) != step.isOld {
+			t.Errorf("message %d should seem old: %v", i, step.isOld)
+		}
+	}
+}
