@@ -19,3 +19,11 @@ The list keeps the flags that each file was read by. If it wrote any cell, and o
 ## Cost
 
 None.
+
+## What an independent test of the fix found
+
+- It refused `--timestamp`, which the import itself advises, and `--family`. They may now be added, but `--timestamp` not for a file whose timestamps were chosen.
+- An added `--lower-case` overrides a default, and left `Speed` beside `speed`. The case now counts as given.
+- An added `--decimal` or `--time-unit` is still allowed. A finished file then stays as its own lines showed that it must be read, though the flag would read it otherwise.
+
+`TestWhichFlagsMayBeAddedForAFinishedFile` has the first two.

@@ -21,3 +21,8 @@ The progress file notes the last run that found a drop. A file that began before
 ## Cost
 
 After a drop, such an import ends with 1 even if its files share no cell.
+
+## What an independent test of the fix found
+
+The mended file itself was still written whole after a drop. It is now refused too, if it had written any cell: `TestBugAMendedFileIsNotWrittenAgainAfterADrop`.
+The script that first showed the bug wants the exit code 0, and so cannot tell any more. The erased rows stay away.

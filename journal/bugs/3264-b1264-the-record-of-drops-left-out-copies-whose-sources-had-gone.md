@@ -24,3 +24,7 @@ A table from a point takes its source's origin if the cluster still has that tab
 ## Cost
 
 None.
+
+## The first fix was too narrow
+
+An independent test of it dropped the restored table too, and restored a dropped table from a point. Both were missed, since the fix asked the tables that still existed. Now each copy carries what it needs: a point has its tables' origins, and a backup notes that its table was a restored one. The test has both cases.

@@ -266,8 +266,12 @@ func TestBugTheRecordNamesCopiesWhoseSourcesHaveGone(t *testing.T) {
 		f.syncCopy()
 		_, err := f.admin.RestoreOffsite(ctx, "shipped", "between", time.Now().Add(time.Second), tern.RestoreOptions{})
 		f.must(cmp.Or(err, f.admin.DropTable(ctx, "between")))
+		f.syncCopy()
+		f.must(f.admin.DropTable(ctx, "shipped"))
+		_, err = f.admin.RestoreOffsite(ctx, "again", "shipped", time.Now().Add(time.Second), tern.RestoreOptions{})
+		f.must(err)
 		d := f.dropDevice(7)
-		testkit.Equal(t, "the tables", fmt.Sprint(f.lastRecord().RestoredTables), "[shipped]")
+		testkit.Equal(t, "the tables", fmt.Sprint(f.lastRecord().RestoredTables), "[again]")
 
 		f.compact(d.rows)
 		f.eventually(erasureLimit, func(context.Context) error {
@@ -280,11 +284,35 @@ func TestBugTheRecordNamesCopiesWhoseSourcesHaveGone(t *testing.T) {
 		f.must(f.admin.RestoreTable(ctx, fleetTable, "backup0", tern.RestoreOptions{}))
 		_, err = f.admin.CreateBackup(ctx, "later", fleetTable, time.Time{})
 		f.must(err)
+		f.must(f.admin.DropTable(ctx, fleetTable))
 		drops, err := f.admin.DropsSince(ctx, fleetTable, began)
 		if f.must(err); len(drops) != 1 || !slices.Contains(drops[0].Backups, "later") {
 			t.Errorf("the drops are %+v", drops)
 		}
+		f.must(f.admin.RestoreTable(ctx, fleetTable, "later", tern.RestoreOptions{}))
 		f.must(f.admin.DropRows(ctx, fleetTable, rowSet(d.rows))) // As the model has it.
+	})
+}
+
+func TestBugTheRecordOmitsAnOffsiteCopyThatHasARestoredTable(t *testing.T) {
+	s := calm()
+	s.bucket = world.NewBucket()
+	onFleet(t, s, 20, nil, func(f *fleet) {
+		ctx := f.within(time.Hour)
+		f.startCopy(tern.OffsiteSettings{Every: 10 * time.Second, History: time.Minute})
+		f.backUp()
+		f.compact(f.dropDevice(7).rows)
+		f.eventually(erasureLimit+10*time.Minute, func(context.Context) error {
+			if r := f.lastRecord(); r.Erased.IsZero() || len(r.OffsiteCopies) > 0 {
+				return fmt.Errorf("the record is %+v", r)
+			}
+			return nil
+		})
+		f.must(f.admin.RestoreTable(ctx, "again", "backup0", tern.RestoreOptions{}))
+		f.syncCopy()
+		if len(f.lastRecord().OffsiteCopies) == 0 {
+			testkit.KnownBug(t, 1267)("the latest point has the rows in a restored table, and the record names no off-site copy")
+		}
 	})
 }
 

@@ -93,7 +93,8 @@ type Point struct {
 	FirstTime clock.Record // That when the round began.
 	Parts     []Object
 	Sources   []Source
-	ClaimedBy string `cbor:",omitempty"` // Only in a claim: see Folder.Claim.
+	Origins   map[ids.Table]string `cbor:",omitempty"` // As in registry.Table, for those that have one.
+	ClaimedBy string               `cbor:",omitempty"` // Only in a claim: see Folder.Claim.
 }
 
 // Source says where the files are that a point's rows name by an off-site volume.

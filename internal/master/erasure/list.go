@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
-	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/access"
@@ -60,16 +59,12 @@ func (e *Eraser) ListDrops(ctx context.Context, request *wire.ListDropsRequest) 
 // Those that descend from it have its state of some time. Of the others that is not known, and they may have any of its rows.
 func copiesOf(name string, all []registry.Table) (copies []wire.Holder) {
 	found := map[string]bool{}
-	var restored ids.Table
-	if i := slices.IndexFunc(all, func(t registry.Table) bool { return t.Name == name && t.Origin != "" }); i >= 0 {
-		restored = all[i].ID
-	}
 	add := func(t *registry.Table, since int64) wire.Holder {
 		h := wire.Holder{Kind: wire.InTable, Name: t.Name, Table: t.ID, Since: since}
 		if found[t.Name] = true; t.IsBackup() {
 			h = wire.Holder{Kind: wire.InBackup, Name: t.Backup.Name, Since: since}
 		}
-		h.SinceOf = restored
+		h.SinceOf = t.OfRestored
 		copies = append(copies, h)
 		return h
 	}

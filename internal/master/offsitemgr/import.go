@@ -100,14 +100,16 @@ func (in *importer) makeTables(ctx context.Context, old, wanted []schema.Table) 
 		return err
 	}
 	wanted = slices.Clone(wanted)
+	var origins []string
 	for i := range wanted {
+		origins = append(origins, cmp.Or(in.point.Origins[old[i].ID], old[i].Name))
 		wanted[i].Backup = nil // That would say that its rows come from a backup in this cluster.
 		wanted[i].Offsets = wanted[i].Offsets.Restored()
 		if len(in.source.GivenUp) > 0 {
 			wanted[i].Offsets = wanted[i].Offsets.AfterLoss()
 		}
 	}
-	return in.Tables.Import(ctx, old, wanted, in.source.Origin != nil, func(begun []schema.Table) error {
+	return in.Tables.Import(ctx, origins, wanted, in.source.Origin != nil, func(begun []schema.Table) error {
 		err := in.AsLeader.ChangeSource(ctx, in.source.Volume, func(s *registry.Source) {
 			renamed := map[ids.Table]ids.Table{}
 			maps.Copy(renamed, s.Tables)

@@ -209,7 +209,7 @@ func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
 			point.Tables[i].Offsets = earlier
 		}
 	}
-	point.FirstTime = watermark.Record
+	point.FirstTime, point.Origins = watermark.Record, r.origins
 	point.Began, point.Ended = last.Began, max(m.Time.Now().UnixMicro(), last.Began)
 
 	name := offsite.PointName{Ended: point.Ended, Run: m.run(), Token: rand.Uint64()}
@@ -277,6 +277,7 @@ type round struct {
 	id       uint64
 	answered notify.Signal        // Raised when no call is left open.
 	atStart  map[ids.Table]uint64 // The versions of the tables that were to be copied when the round began.
+	origins  map[ids.Table]string
 
 	auditing
 	// Of the sources that parts have named, those that the point may name too, and the others.
@@ -342,12 +343,15 @@ func (r *round) run(ctx context.Context) (*offsite.Point, error) {
 func (r *round) copiedTables(ctx context.Context) (tables []schema.Table, _ error) {
 	first := r.atStart == nil
 	if first {
-		r.atStart = map[ids.Table]uint64{}
+		r.atStart, r.origins = map[ids.Table]uint64{}, map[ids.Table]string{}
 	}
 	records, err := r.Registry.Tables(ctx)
 	for _, t := range records {
 		if t.Stage != registry.Ready || t.IsHidden() || t.Access().Seeding {
 			continue
+		}
+		if t.Origin != "" {
+			r.origins[t.ID] = t.Origin
 		}
 		if first {
 			r.atStart[t.ID] = t.Version

@@ -7,9 +7,9 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/master/lead"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc/access"
 	"github.com/terntables/tern/internal/rpc/wire"
-	"github.com/terntables/tern/internal/meta/registry"
 )
 
 // asAllowed returns the table that a caller gets. One who is not its admin can only have

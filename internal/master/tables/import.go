@@ -10,7 +10,7 @@ import (
 
 // Import makes tables whose rows come from old ones outside the catalog. It gives fill their definitions, with their new IDs, and
 // shows them to clients once fill has created all their rows. It does not wait until they are served.
-func (t *Manager) Import(ctx context.Context, old, wanted []schema.Table, founding bool, fill func([]schema.Table) error) error {
+func (t *Manager) Import(ctx context.Context, origins []string, wanted []schema.Table, founding bool, fill func([]schema.Table) error) error {
 	for _, table := range wanted {
 		if err := t.reserve(ctx, table.Name, ""); err != nil {
 			return err
@@ -20,7 +20,7 @@ func (t *Manager) Import(ctx context.Context, old, wanted []schema.Table, foundi
 	var records []registry.Table
 	var begun []schema.Table
 	for i, table := range wanted {
-		record, err := t.begin(ctx, registry.Table{Table: table, Origin: t.originOf(ctx, old[i]), Founding: founding})
+		record, err := t.begin(ctx, registry.Table{Table: table, Origin: origins[i], Founding: founding})
 		if err != nil {
 			return err
 		}
@@ -37,14 +37,4 @@ func (t *Manager) Import(ctx context.Context, old, wanted []schema.Table, foundi
 		}
 	}
 	return nil
-}
-
-// originOf goes as far back as is known, so that the link outlasts the tables in between. A point has no origins.
-func (t *Manager) originOf(ctx context.Context, old schema.Table) string {
-	if here, err := t.Registry.Table(ctx, old.Name); err == nil && here.ID == old.ID && here.Origin != "" {
-		return here.Origin
-	} else if old.Backup != nil {
-		return old.Backup.Table
-	}
-	return old.Name
 }

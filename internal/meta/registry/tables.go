@@ -45,6 +45,8 @@ type Table struct {
 	BeganEmpty bool `json:",omitzero"`
 	// Origin is the name of the table that its rows first came from, by any number of backups and restores. It is empty if they came from none.
 	Origin string `json:",omitzero"`
+	// OfRestored is the ID of the table whose backup this is or was restored from, if that had an Origin. It may have any rows of the earlier tables of its name.
+	OfRestored ids.Table `json:",omitzero"`
 	// Founding says that the table comes with the point that founds the cluster. It is never refused room: the old cluster had it.
 	Founding bool `json:"-"`
 

@@ -66,10 +66,10 @@ type finishedFile struct {
 	Spare spare `json:"spare,omitzero"`
 }
 
-// checkFlags fails if the file's cells in the table are not what it says now. A flag may be added, since that only settles what was in doubt.
+// checkFlags fails if the file's cells in the table are not what it says now. A flag may be added if it settles what the file did not leave in doubt.
 func (f *finishedFile) checkFlags(now map[string]string, progressFile string) error {
 	for _, name := range slices.Sorted(maps.Keys(f.Flags)) {
-		if f.Written.First != nil && now[name] != f.Flags[name] {
+		if f.Written.First != nil && cmp.Or(now[name], "none") != f.Flags[name] {
 			return fmt.Errorf("an earlier run imported it with other flags (%s: %s), and those cells are still in the table: "+
 				"give the same, or drop them and delete %s to start afresh", name, f.Flags[name], progressFile)
 		}
@@ -80,16 +80,19 @@ func (f *finishedFile) checkFlags(now map[string]string, progressFile string) er
 // flags returns those that say what a text means, without the ones that were left open.
 func (im *Import) flags() map[string]string {
 	flags := map[string]string{
-		"--timestamp": fmt.Sprint(int64(im.Timestamp)), "mapping": "none",
+		"mapping":     "none",
 		"--time-unit": im.Times.Unit, "--date-order": im.Times.Order, "--decimal": im.Decimal,
 		"escapes": map[Escapes]string{Literal: "--literal", Escaped: "--escaped"}[im.Escapes],
+	}
+	if im.Timestamp != tern.ServerTime {
+		flags["--timestamp"] = fmt.Sprint(int64(im.Timestamp))
 	}
 	if im.Times.Zone != nil {
 		flags["--time-zone"] = im.Times.Zone.String()
 	}
 	if r := im.Readings; r != nil {
-		flags["mapping"] = r.Mapping.String()
-		flags["case"] = map[mapping.Case]string{mapping.KeepCase: "--keep-case", mapping.LowerCase: "--lower-case"}[r.Mapping.Case()]
+		flags["mapping"], flags["--family"], _ = strings.Cut(strings.TrimSuffix(r.Mapping.String(), ", family unnamed"), ", family ")
+		flags["case"] = [...]string{mapping.ByFormat: "by the format", mapping.KeepCase: "--keep-case", mapping.LowerCase: "--lower-case"}[r.Mapping.Case()]
 	}
 	maps.DeleteFunc(flags, func(_, value string) bool { return value == "" })
 	return flags
@@ -316,6 +319,11 @@ func (fl *Files) importFile(ctx context.Context, path string, t *turn) error {
 		t.timed = !earlier.Written.Chosen
 		return fmt.Errorf("an earlier run said: %s. To import it again, change or touch it", earlier.Amiss)
 	}
+	if earlier.Written.First != nil && earlier.Began < fl.dropped {
+		t.timed = !earlier.Written.Chosen
+		return errors.New("an earlier run wrote some of it, and it is not written again, since that could bring dropped rows back: " +
+			"import just its mended lines, or all of it by itself and repeat the drops")
+	}
 	im.Client, im.cluster, im.ProgressFile, im.Force = fl.Client, fl.cluster, fl.progressOf(path), fl.Force
 	if im.turn, t.timed = t, !im.mayChoose(); im.Readings == nil || im.Readings.Mapping.TimeField() == "" {
 		if err := t.awaitAll(ctx); err != nil { // Timestamps that the imports choose must rise from file to file.
@@ -333,6 +341,9 @@ func (fl *Files) importFile(ctx context.Context, path string, t *turn) error {
 			this.Amiss, this.Job = strings.ToValidUTF8(amiss.Error(), "?"), job
 		}
 		this.Written, this.Began, this.Ended = t.written(), t.began, t.run
+		if this.Written.Chosen {
+			this.Flags["--timestamp"] = "none"
+		}
 		this.Spare, t.timed = t.spare, !this.Written.Chosen && this.Written.First != nil
 		t.listed = this
 		return fl.record(this)

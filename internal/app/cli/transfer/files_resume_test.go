@@ -89,6 +89,30 @@ func TestBugAFinishedFileIsNotWrittenAgainAfterADrop(t *testing.T) {
 	testkit.Equal(t, "the cells", fmt.Sprint(s.cells("t")), "[a f:v@1800000000000000=1 c f:v@1800000000000000=1 d f:v@1800000000000000=1]")
 }
 
+// B1256.
+func TestBugAMendedFileIsNotWrittenAgainAfterADrop(t *testing.T) {
+	s := newFileSet(t, "a,1800000000s,1\nb,1,2,3,4\n", "c,1900000000s,1\n")
+	s.mustFailWith("bad lines")
+	testkit.Check(t, s.client.DropRows(t.Context(), "t", tern.Prefix([]byte("a"))))
+	s.write(0, "a,1800000000s,1\nb,1800000000s,1\n")
+	s.force = true
+	s.mustFailWith("import just its mended lines")
+	testkit.Equal(t, "the cells", fmt.Sprint(s.cells("t")), "[c f:v@1900000000000000=1]")
+}
+
+// B1255.
+func TestWhichFlagsMayBeAddedForAFinishedFile(t *testing.T) {
+	flags := func(family string, c mapping.Case, timestamp tern.Timestamp) map[string]string {
+		m, err := mapping.New("{id}", "time", family, mapping.Times{})
+		testkit.Check(t, err)
+		m.SetCase(c)
+		return (&Import{Readings: &Readings{Mapping: m}, Timestamp: timestamp}).flags()
+	}
+	f := finishedFile{Written: extent{First: []byte("a")}, Flags: flags("", mapping.ByFormat, tern.ServerTime)}
+	testkit.Check(t, f.checkFlags(flags("f", mapping.ByFormat, 1000), ""))
+	testkit.Equal(t, "that --lower-case is refused", f.checkFlags(flags("", mapping.LowerCase, tern.ServerTime), "") != nil, true)
+}
+
 // B1259.
 func TestBugFilesThatHaveLostTheirFirstAreToldWhereTheirProgressIs(t *testing.T) {
 	s := newFileSet(t, "a,1,2,3,4\n", "b,1800000000s,1\n")
