@@ -31,7 +31,7 @@ MQTT's messages have no identity, so a recorded one is compared with the table, 
 
 ### What is left
 
-- A kill repeats the rows of the round's last 2 s, and so does a second MQTT bridge that takes the session from a running one.
+- A kill repeats the rows of the round's last 2 s, and so does a freeze that outlasts the bridge's session.
 - A write of unknown outcome is sent again (B1103). No record helps, since nobody knows whether it was applied.
 - If another client uses up the same token, rounds shrink to 8 messages, and the bridge gets a smaller share than it did.
 

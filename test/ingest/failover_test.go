@@ -32,7 +32,10 @@ func TestBridgesSkipNoMessageThroughFailingOverAndBack(t *testing.T) {
 	follow := func(source, replica *rig) *process {
 		source.tern("stream enable readings").exits(0)
 		follower := replica.tern("follow readings --source %s", source.cluster.Dir)
-		follower.until("the copy is complete", func() bool { return follower.says("copy is complete") })
+		follower.until("the copy is complete", func() bool { // The follower says so before it has stored that.
+			_, err := replica.client.Table(table).Get(t.Context(), []byte("any"))
+			return follower.says("copy is complete") && err == nil
+		})
 		return follower
 	}
 

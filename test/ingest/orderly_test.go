@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/terntables/tern"
@@ -80,4 +81,16 @@ func TestBugABridgeExitsOnceTheMastersAreRecovered(t *testing.T) {
 	r.tern("recover-master --accept-loss --name %s --cluster-id %s %s", master.Name, cluster, master.Dir).exits(0)
 	r.restartCluster()
 	b.exits(1, "must be started again")
+}
+
+// B1197.
+func TestBugATableWithTheLongestNameCanHaveBridges(t *testing.T) {
+	withEachBroker(t, func(r *rig, command string, publish publisher) {
+		name := strings.Repeat("t", 128)
+		r.tern("table create %s r", name).exits(0)
+		b := r.bridge("%s --dead-letters letters", strings.Replace(command, " readings ", " "+name+" ", 1))
+		r.send(publish, "truck", 1, "x")
+		b.until("it writes", func() bool { return b.written() == 1 })
+		r.tern("backup create %s saved", name).exits(0)
+	})
 }

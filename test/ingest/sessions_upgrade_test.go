@@ -56,8 +56,10 @@ func TestOfTheTwoSessionsOfAnEarlierVersionOneGoesOnAndLosesNothing(t *testing.T
 	r := newRig(t, local.Options{Servers: 1, Dir: filepath.Join(dir, "data")})
 	r.tern("%s --client-id standby", mosquitto.command()).exits(1, "session first "+refusedAsRival, "ran last", "sessions session:standby") // B723.
 	r.tern("%s", mosquitto.command()+first).exits(1, "tern delete readings.mqtt-sessions sessions session:standby")
-	r.tern("delete readings.mqtt-sessions sessions session:standby").exits(0)
 	testkit.Equal(t, "whether the broker had the standby's session, which it now loses", mosquitto.hasSession("standby"), true)
+	r.bridge("%s", mosquitto.command()+first).stop() // B1135: that version's manual asked for no more.
+	testkit.Equal(t, "whether the bridge's question has left a session", mosquitto.hasSession("standby"), false)
+	r.tern("delete readings.mqtt-sessions sessions session:standby").exits(0)
 	r.bridge("%s --standby", mosquitto.command()+first).until("the queue is written", func() bool { return r.having("queued") == 1 })
 	testkit.Equal(t, "the cells", r.cells(), "meanwhile"+nineInKey+" v=queued\ntruck"+nineInKey+" v=final")
 	r.tern("%s --client-id standby", mosquitto.command()).exits(1, "add --client-id first")

@@ -19,6 +19,7 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/access"
+	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -71,7 +72,7 @@ func (f *fedBridge) deliver(offset int64, keys ...string) {
 		if f.session == nil {
 			m.Offset, m.Time = offset+int64(i), time.Unix(1, 0)
 		} else {
-			m.Delivery = bridge.Delivery{PacketID: uint16(offset) + uint16(i) + 1, Resumes: begins && i == 0}
+			m.Delivery = bridge.Delivery{PacketID: uint16(offset) + uint16(i) + 1, Resumes: begins && i == 0, Duplicate: begins && offset > 0}
 		}
 		batch.Messages = append(batch.Messages, m)
 	}
@@ -133,6 +134,15 @@ func (tr *trial) awaitAcked(f *fedBridge, next int64) {
 	})
 }
 
+func (tr *trial) awaitRows(rows int) {
+	tr.eventually(serviceLimit, func(context.Context) error {
+		if keys := tr.fedKeys(); len(keys) < rows {
+			return fmt.Errorf("the table has %v", keys)
+		}
+		return nil
+	})
+}
+
 // stallRound has a bridge write two of the three rows of a round, while the second server is out of its reach. Another round waits behind that.
 func stallRound(t *testing.T, isMQTT bool, test func(tr *trial, f *fedBridge, heal func())) {
 	s := calm()
@@ -147,12 +157,7 @@ func stallRound(t *testing.T, isMQTT bool, test func(tr *trial, f *fedBridge, he
 		tr.awaitAcked(f, 2)
 		heal := all(tr.sever(f.hosts, hostsOf(tr.servers[1])), (&stage{trial: tr}).always(world.Lose, step(nil, string(rpc.Tunnel), nil)))
 		f.deliver(2, "0-a", "3-a", "6-a")
-		tr.eventually(serviceLimit, func(context.Context) error {
-			if keys := tr.fedKeys(); len(keys) < 4 {
-				return fmt.Errorf("the table has %v", keys)
-			}
-			return nil
-		})
+		tr.awaitRows(4)
 		f.deliver(5, "0-b")
 		test(tr, f, heal)
 	})
@@ -249,5 +254,32 @@ func TestBugAPartitionIsHandedOverBetweenTwoRounds(t *testing.T) {
 		tr.must(err)
 		testkit.Equal(t, "the offset", fedOffsetsOf(stored)[0], 5)
 		testkit.Equal(t, "the rows", strings.Join(tr.fedKeys(), " "), "0-a 0-first 3-a 6-a 6-first")
+	})
+}
+
+// B1198. The second bridge has the round's messages before the first has recorded any.
+func TestBugAnMQTTBridgeThatTakesASessionAmidARoundRepeatsNothing(t *testing.T) {
+	stallRound(t, true, func(tr *trial, _ *fedBridge, _ func()) {
+		tr.requireNoRepeat(t, tr.startFedBridge(true))
+	})
+}
+
+// B1103. The server takes the write, and its answers are lost as if it had died.
+func TestBugABridgeSendsAWriteOfUnknownOutcomeOverADelete(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: fedTable, Families: oneFamily}))
+		f := st.startFedBridge(false)
+		f.deliver(0, "first")
+		st.awaitAcked(f, 1)
+		hear := all(st.unasked(), st.always(world.Lose, step(nil, string(wire.Write), f.hosts[0])))
+		f.deliver(1, "erased")
+		st.awaitRows(2)
+		st.must(st.admin.Table(fedTable).Apply(st.within(serviceLimit), []byte("erased"), tern.DeleteRow()))
+		time.Sleep(30 * time.Second)
+		hear()
+		st.awaitAcked(f, 2)
+		if slices.Contains(st.fedKeys(), "erased") {
+			testkit.KnownBug(t, 1103)("the deleted row has come back")
+		}
 	})
 }

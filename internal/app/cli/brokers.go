@@ -170,7 +170,9 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 			// Brokers hold unwritten messages under the default names, so those must not change.
 			name += "-" + digest(append([]string{""}, m.Filters...)...)
 			var err error
-			m.Session, err = b.OpenSession(ctx, bridge.SessionOptions{Name: cmp.Or(*clientID, name), IsDefault: *clientID == "", Broker: m.Addr, Standby: *standby})
+			m.Session, err = b.OpenSession(ctx, bridge.SessionOptions{
+				Name: cmp.Or(*clientID, name), IsDefault: *clientID == "", Broker: m.Addr, Standby: *standby, IsRemoved: m.IsRemoved,
+			})
 			if err != nil {
 				return nil, err
 			}

@@ -7,8 +7,10 @@ import (
 	"context"
 	"encoding/binary"
 	"net/url"
+	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
 
@@ -34,6 +36,17 @@ func (s *Session) recordCutShort(ctx context.Context, written []slot) error {
 	put.Put(s.cutShortKey(), wire.RecentFamily, []byte(s.id), tern.ServerTime, footprints)
 	s.trail.cutShort.isStored = true
 	return s.bridge.writeAllBy(ctx, s.pinned(), s.table, &put)
+}
+
+// awaitPredecessor takes a connection's first message. The broker gives a session away at once, so if it has
+// sent that message to another bridge, that one may be amid a round. It gets the time to finish or record it.
+func (s *Session) awaitPredecessor(ctx context.Context, first Delivery) {
+	s.mu.Lock()
+	until := s.tookOverAt.Add(recordEvery + roundTime)
+	s.mu.Unlock()
+	if first.Duplicate && time.Now().Before(until) {
+		_ = backoff.Sleep(ctx, time.Until(until)) // The next read fails too.
+	}
 }
 
 // recallCutShort marks the messages that the record has as done. It reads that at the start of a connection.

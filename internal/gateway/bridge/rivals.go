@@ -63,10 +63,34 @@ func (s subscription) howToResume(name string) string {
 	return fmt.Sprintf("To go on with that for %s at %s, add --client-id %s\n", strings.Join(s.Filters, " and "), s.Broker, name)
 }
 
+// findRetired looks for rivals from cluster version 6 that have been removed at the broker. That version let them stay in the record.
+// Only those are asked about for which no later bridge has signed, so none loses its connection.
+func (s *Session) findRetired(ctx context.Context) error {
+	r, err := s.read(ctx)
+	if err != nil || s.IsRemoved == nil {
+		return err
+	}
+	s.retired = map[string]string{}
+	for name, e := range r.sessions {
+		_, hasSigned := r.signs[signColumn(name, e.Broker)]
+		isOnlyHere := e.Broker == s.Broker && len(e.OldTrails) == 1 && e.OldTrails[s.Broker] != ""
+		if name != s.Name && e.overlaps(s.own) && isOnlyHere && !hasSigned && s.IsRemoved(ctx, name) {
+			s.retired[name] = e.Holder
+		}
+	}
+	return nil
+}
+
+// isRetired turns false if a bridge claims the session again.
+func (s *Session) isRetired(name string, e entry) bool {
+	holder, found := s.retired[name]
+	return found && holder == e.Holder
+}
+
 // checkAlone fails if a session of another name overlaps this one, at any broker.
 func (s *Session) checkAlone(r *record) error {
 	for _, name := range slices.Sorted(maps.Keys(r.sessions)) {
-		if e := r.sessions[name]; name != s.Name && e.overlaps(s.own) {
+		if e := r.sessions[name]; name != s.Name && e.overlaps(s.own) && !s.isRetired(name, e) {
 			return s.refusal(r, name, e.subscription, "session:"+name)
 		}
 	}

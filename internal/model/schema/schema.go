@@ -94,7 +94,13 @@ var (
 )
 
 // CheckTableName says what is wrong with name, if anything.
-func CheckTableName(name string) error { return checkName("table", name) }
+// A companion's suffix does not count, so that every table can have its companions.
+func CheckTableName(name string) error {
+	if of, isCompanion := CompanionOf(name); isCompanion && tableName.MatchString(of) {
+		return nil
+	}
+	return checkName("table", name)
+}
 
 func checkName(of, name string) error {
 	if !tableName.MatchString(name) {

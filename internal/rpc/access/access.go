@@ -21,20 +21,14 @@ import (
 // All stands for every table, those yet to be made too, and for the cluster itself.
 const All = "*"
 
-// These follow a table's name in those of its companions, where its bridges keep their records.
-// Whoever may write to a table may make, read and write its companions.
+// Whoever may write to a table may make, read and write its companions, whose names have these suffixes.
 const (
-	SessionsSuffix = ".mqtt-sessions"
-	OffsetsSuffix  = ".kafka-offsets"
+	SessionsSuffix = schema.SessionsSuffix
+	OffsetsSuffix  = schema.OffsetsSuffix
 )
 
-// CompanionOf returns the table that a companion belongs to.
-func CompanionOf(name string) (table string, isCompanion bool) {
-	if table, found := strings.CutSuffix(name, SessionsSuffix); found {
-		return table, true
-	}
-	return strings.CutSuffix(name, OffsetsSuffix)
-}
+// CompanionOf is [schema.CompanionOf].
+func CompanionOf(name string) (table string, isCompanion bool) { return schema.CompanionOf(name) }
 
 // Grants is what a token allows. Each list has names of tables, or All.
 type Grants struct {

@@ -90,7 +90,8 @@ func (s starter) startOf(feed schema.Feed, inKafka groupOffset) (_ schema.Positi
 	case found:
 		return stored.Position, false, nil
 	case s.stored.Coverage == schema.OffsetsUnknown && (s.trust && usable || !s.isNew(feed, usable, owner)):
-		doubt = "the table is from a copy that has no offsets, or its offsets were dropped, and those in Kafka may be later than its rows"
+		doubt = "the table is from a copy that has no offsets, or its offsets were dropped. A table from before cluster version 7 has none until a bridge has run " +
+			"since the upgrade, even in a new copy. So nothing says which messages it has had, and Kafka's offsets may be later than its rows"
 	case s.stored.Coverage != schema.OffsetsInKafka || !usable || owner != "":
 		return partitionStart(inKafka.Partition), false, nil
 	case areRivals(feed, fieldOf(inKafka.metadata, layoutField), fieldOf(inKafka.metadata, lettersField)):

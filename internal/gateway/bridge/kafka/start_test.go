@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/terntables/tern/internal/base/testkit"
@@ -166,5 +167,15 @@ func TestBugAnotherConsumersOffsetMovesNoBridge(t *testing.T) {
 	for _, stored := range []schema.Offsets{none, none.With(schema.Offset{Feed: feed, Position: schema.Position{Next: 7}})} {
 		_, _, err := starter{stored, "mine", false}.startOf(feed, groupOffset{Position: schema.Position{Next: 9, Epoch: 0}})
 		testkit.Equal(t, "whether it refuses", errors.Is(err, errUnproven), true)
+	}
+}
+
+// B1141. Nothing in the copy says that the table has never had a bridge.
+func TestBugTheFirstBridgeOfAnUpgradedTablesCopyRefusesToBegin(t *testing.T) {
+	_, _, err := starter{schema.Offsets{}.Restored(), "mine", false}.startOf(schema.Feed{Topic: "fleet", TopicID: "id"}, groupOffset{Position: partitionStart(0)})
+	if err != nil && strings.Contains(err.Error(), "even in a new copy") {
+		testkit.KnownBug(t, 1141)("%v", err)
+	} else {
+		testkit.Check(t, err)
 	}
 }
