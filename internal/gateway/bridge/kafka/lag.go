@@ -67,7 +67,7 @@ func (m *member) measureLag(ctx context.Context, last *lag) (*lag, error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	l := &lag{by: m, isKnown: m.isPlaced, waiting: map[partition]int64{}}
+	l := &lag{by: m, isKnown: m.awaited != nil && len(m.awaited) == 0, waiting: map[partition]int64{}}
 	ends.Each(func(end kadm.ListedOffset) {
 		p := partition{end.Topic, end.Partition}
 		start, _ := starts.Lookup(end.Topic, end.Partition)

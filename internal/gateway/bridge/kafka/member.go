@@ -37,14 +37,13 @@ type member struct {
 	received, acked atomic.Int64        // Batches.
 	committing      *semaphore.Weighted // Keeps the commits in order.
 
-	mu sync.Mutex // Guards the fields below, and those of the tenures.
-	// isPlaced says that the group has given it its share of the partitions, and that it knows where it begins in each.
-	isPlaced, hasShare bool
-	topicIDs           map[string]topicID
-	clusterID          string // Kafka's.
-	tenures            map[partition]*tenure
-	unannounced        []*tenure // No batch has had their starts yet.
-	interruptPoll      func()    // Ends receive's wait for messages.
+	mu            sync.Mutex         // Guards the fields below, and those of the tenures.
+	awaited       map[partition]bool // Those that it has been given, and has no tenure of yet. Nil before the first assignment.
+	topicIDs      map[string]topicID
+	clusterID     string // Kafka's.
+	tenures       map[partition]*tenure
+	unannounced   []*tenure // No batch has had their starts yet.
+	interruptPoll func()    // Ends receive's wait for messages.
 }
 
 type partition struct {
@@ -119,7 +118,14 @@ func (m *member) OnNewClient(client *kgo.Client) { m.client = client }
 // noteShare is told of each assignment, even an empty one. takeOver follows if it has new partitions.
 func (m *member) noteShare(ctx context.Context, client *kgo.Client, added map[string][]int32) {
 	m.mu.Lock()
-	m.isPlaced, m.hasShare = len(added) == 0 && (m.isPlaced || !m.hasShare), true
+	if m.awaited == nil {
+		m.awaited = map[partition]bool{}
+	}
+	for topic, numbers := range added {
+		for _, number := range numbers {
+			m.awaited[partition{topic, number}] = true
+		}
+	}
 	m.mu.Unlock()
 	m.lookForRivals(ctx, client)
 }
@@ -277,7 +283,9 @@ func (m *member) acknowledge(ends map[*tenure]schema.Position) {
 }
 
 func messageOf(r *kgo.Record, in *bridge.Tenure) bridge.Message {
-	return bridge.Message{Topic: r.Topic, Value: r.Value, Key: r.Key, Time: r.Timestamp, Partition: r.Partition, Offset: r.Offset, Epoch: r.LeaderEpoch, Tenure: in}
+	return bridge.Message{
+		Topic: r.Topic, Value: r.Value, Key: r.Key, Time: r.Timestamp, Partition: r.Partition, Offset: r.Offset, Epoch: r.LeaderEpoch, Tenure: in,
+	}
 }
 
 // closeTenures lets the round in progress finish, so that the partitions' next owner repeats none of it. Later messages are left.
@@ -334,6 +342,7 @@ func (m *member) forgetAll() {
 
 // end needs m.mu.
 func (m *member) end(p partition) {
+	delete(m.awaited, p)
 	if t := m.tenures[p]; t != nil {
 		t.End()
 		delete(m.tenures, p)

@@ -132,7 +132,6 @@ func (m *member) takeOver(ctx context.Context, _ *kgo.Client, fetched *kmsg.Offs
 		m.end(p)
 		m.tenures[p], m.unannounced = t, append(m.unannounced, t)
 	}
-	m.isPlaced = true
 	m.interruptPoll()
 	return nil
 }
