@@ -13,11 +13,11 @@ None of the first three was built.
 2. **A key of their own in etcd.** Lists of tables would stay small. But 1,000 backups are 640 MB, so it needs a bound all the same, and each reader of a definition must join two keys.
 3. **Refuse the point.** One writer would stop the copy of all tables.
 4. **Count them apart, and do without those that do not fit.** With 46 bytes of JSON for a position, 32 MiB is 730,000 partitions, and the leader decodes all records every 2 s.
-5. **The same, with packed positions,** which take about 10 bytes.
+5. **The same, with packed positions,** which take 10 to 17 bytes. A record with 10,000 is decoded in 2 ms.
 
 ## Choice
 
-The fifth. Offsets are weighed at 16 bytes a position, between what they take in etcd and in memory, plus their feeds' names. Tables, backups and a point each have 32 MiB, or two million partitions.
+The fifth. Offsets are weighed at 16 bytes a position, about what they take in etcd or in memory, plus their feeds' names. Tables, backups and a point each have 32 MiB, or two million partitions.
 Offsets of up to 16 KiB, or 1,000 partitions, have 16 MiB more. That is 1,000 backups, so no other table's offsets can cost such a table's backup its own.
 
 The rule is applied where a record is stored, and so covers foundings, restores, copies and promotions alike. A record never loses offsets that it has.
@@ -27,3 +27,4 @@ A table without them is marked so, and its bridge stops and asks. Only etcd has 
 
 - That offsets were the only way past the limit. A restored record also gains its origin, so a cluster that was just at the limit could not be founded again.
 - That weighing the packed bytes would do. A position packs into three bytes and takes 24 in memory, so 32 MiB could have been 200 MB at each list.
+- That room was all it took. The catalog read every table's record for each restored table's first rows, so the founding of 145 tables took 39 s. Restores and backups now name their table to it, and it takes 13 s.

@@ -12,7 +12,7 @@ A recovery worker read all its rows in one step, and failed for all if one faile
 
 ## Fix
 
-- The reader takes 4 GiB, and lists of any length, where CBOR's default was 131,072. So a cluster in this state opens.
+- The reader takes 4 GiB, and lists of any length, where CBOR's default was 131,072. So a cluster in this state opens: one that version 7 had left so served the tablet 9 s after the upgrade.
 - A retired version keeps only the families that have a rule, without their types. In the case above that is 20 bytes.
 - Every 16th change of rules looks at the table's rows, and is refused while one has 256 versions or 1 MiB of them. A read passes through every version, so their number matters too.
 - The catalog refuses a row that is larger than a cell.

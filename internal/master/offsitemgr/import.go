@@ -223,6 +223,7 @@ func (in *importer) commitRows(ctx context.Context, table schema.Table, pieces [
 				return pieces[i].Span.Explain(err)
 			}
 			changes[k] = catalog.Replace(nil, []*catalog.Row{&rows[k]})
+			changes[k].Name = table.Name
 			rows[k] = catalog.Row{} // Decoded, it takes several times the memory.
 		}
 		outcomes, err := in.Catalog.Commit(ctx, changes)

@@ -1,9 +1,12 @@
 package schema
 
 import (
+	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"slices"
 )
 
 // Positions is a list in JSON, but for the masters' records, which have it packed into a quarter of the bytes.
@@ -27,11 +30,16 @@ func (ps *Positions) UnmarshalJSON(data []byte) error {
 	if len(data) == 0 || data[0] != '"' {
 		return json.Unmarshal(data, (*[]Position)(ps))
 	}
-	var packed []byte
-	if err := json.Unmarshal(data, &packed); err != nil {
+	// The records of all tables are decoded often, and json.Unmarshal would check these bytes a second time.
+	packed, err := base64.StdEncoding.AppendDecode(nil, bytes.Trim(data, `"`))
+	if err != nil {
 		return err
 	}
-	*ps = nil
+	varints := 0
+	for _, b := range packed {
+		varints += int(^b >> 7) // Each ends with a byte whose top bit is clear.
+	}
+	*ps = slices.Grow(Positions(nil), varints/3)
 	for partition := int32(0); len(packed) > 0; {
 		var numbers [4]int64
 		for i := range numbers {
