@@ -19,3 +19,7 @@ So does a header that begins with `key,timestamp`, under `--escaped`, which is h
 ## Cost
 
 Another file with that header and `--escaped` needs its last line end too. The error says so.
+
+## What is left
+
+An independent test of the fix cut a wide export that has no escapes, and imported it without `--escaped`. Half a value is stored. Editors and spreadsheets save files with just that header and no last line end, and those must import. Only a mark in the export could tell the two apart. `TestBugACutWideCSVWithoutEscapedStoresHalfAValue` is expected to fail.

@@ -176,8 +176,12 @@ func (p *pursuit) record(ctx context.Context) error {
 	r.Gaps.Torn, r.Gaps.Expired = false, r.Gaps.Expired || g != nil && g.lengthens(at.Known, r.Families)
 	switch {
 	case r.Seeding && at.After >= at.Scanned:
-		p.Log.Info("the first copy is complete, and the table can be read", "table", p.Table)
 		r.Seeding = false
+		if err := p.advance(ctx, r, nil); err != nil {
+			return err
+		}
+		p.Log.Info("the first copy is complete, and the table can be read", "table", p.Table)
+		return nil
 	case r.Seeding || !p.isReached():
 	case g.table.Version > at.Known:
 		// No change of the known versions is left. Those that were passed over come next, under the families that they had at the source.

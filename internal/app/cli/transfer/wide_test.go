@@ -257,3 +257,10 @@ func TestBugAWideCSVComesBackWithItsSpacesAndNotIfItIsCut(t *testing.T) {
 		t.Errorf("a cut export gave %v, and the cells %q", err, r.cells("cut"))
 	}
 }
+
+func TestBugACutWideCSVWithoutEscapedStoresHalfAValue(t *testing.T) {
+	r := newRig(t)
+	if _, err := r.importText(&Import{Job: r.job("t", CSV)}, "key,timestamp,f:z\nk,2027-01-15T08:00:00.000000Z,123"); err == nil {
+		testkit.KnownBug(t, 1257)("123456 is stored as %q", r.cells("t"))
+	}
+}
