@@ -32,7 +32,7 @@ func Main(args []string) int {
 	root := newRoot()
 	root.SetArgs(args)
 	if err := root.ExecuteContext(ctx); err != nil {
-		_, _ = fmt.Fprintln(logqueue.Stderr, "tern:", explain(ctx, err)) // Package local looks for this prefix.
+		logqueue.Stderr.WriteLast("tern: " + explain(ctx, err) + "\n") // Package local looks for this prefix.
 		if node.NeedsAPerson(err) {
 			return 3 // RestartPreventExitStatus in deploy/tern@.service.
 		}

@@ -119,6 +119,19 @@ func join(lines [][]byte) (batch []byte, rest [][]byte) {
 	return batch, rest
 }
 
+// WriteLast writes why a process ends. One that has had no Logger is a command, and waits for its reader, who may be a person with a pager.
+func (q *Queue) WriteLast(line string) {
+	q.mu.Lock()
+	logs := q.direct != nil
+	q.mu.Unlock()
+	if logs {
+		_, _ = q.Write([]byte(line))
+		return
+	}
+	q.Flush()
+	_, _ = io.WriteString(q.sink, line) // There is nowhere to report that.
+}
+
 // Flush waits for the lines so far, but not for long. A process calls it before it ends.
 func (q *Queue) Flush() {
 	q.mu.Lock()

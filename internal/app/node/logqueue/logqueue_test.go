@@ -84,3 +84,20 @@ func TestBugAHungLogStopsItsWriters(t *testing.T) {
 		testkit.Equal(t, "the last line is kept", strings.HasSuffix(lines[len(lines)-1], fmt.Sprint(" n=", written-1)), true)
 	})
 }
+
+// B1233.
+func TestBugACommandsLastErrorIsLostBehindASlowReader(t *testing.T) {
+	for _, node := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			out := &sink{wait: func() { time.Sleep(time.Hour) }}
+			q := New(out)
+			if node {
+				q.Logger(Text)
+			}
+			q.WriteLast("why\n")
+			q.Flush()
+			testkit.Equal(t, "it has waited for the reader", out.lines()[0] == "why", !node)
+			time.Sleep(time.Hour)
+		})
+	}
+}
