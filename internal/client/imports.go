@@ -84,11 +84,16 @@ func (c *Client) TimeBounds(ctx context.Context) (slowest, fastest int64, _ erro
 // leadsOfOthers returns how far each server's time is ahead of the one that the catalog's has just told, and whether all have answered.
 func (c *Client) leadsOfOthers(ctx context.Context, told *wire.ServerTime) (_ []time.Duration, ok bool) {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, firstSilence)
+	direct, stop := context.WithTimeout(ctx, firstSilence)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, 2*firstSilence)
 	defer cancel()
 	var silent atomic.Bool
 	leads := parallel.Map(timesAtOnce, told.Others, func(addr string) time.Duration {
-		other, err := watched(ctx, c, addr, wire.ClusterTime, &wire.TimeRequest{Other: true}, c.whileAnswers(addr))
+		other, err := watched(direct, c, addr, wire.ClusterTime, &wire.TimeRequest{Other: true}, c.whileAnswers(addr))
+		if err != nil {
+			other, err = c.timeThroughCatalog(ctx, addr)
+		}
 		if err != nil {
 			silent.Store(true)
 			cancel()
@@ -102,6 +107,21 @@ func (c *Client) leadsOfOthers(ctx context.Context, told *wire.ServerTime) (_ []
 	})
 	return leads, !silent.Load()
 }
+
+// timeThroughCatalog tries once to ask a server that only this client may be missing.
+func (c *Client) timeThroughCatalog(ctx context.Context, server string) (*wire.ServerTime, error) {
+	d, err := c.directory.Get(ctx)
+	if err != nil {
+		return nil, err
+	}
+	addr := locate.CatalogOwner(d, locate.Place{})
+	if addr == "" {
+		return nil, errNoCatalog
+	}
+	return watched(ctx, c, addr, wire.ClusterTime, &wire.TimeRequest{Of: server}, c.whileAnswers(addr))
+}
+
+var errNoCatalog = errs.New(errs.Unreachable, "no server has the catalog: check that a table server is running")
 
 func (c *Client) whileAnswers(addr string) judge {
 	return func(context.Context, time.Duration) error {
@@ -142,7 +162,7 @@ func toCatalog[Request, Reply any](ctx context.Context, c *Client, method rpc.Me
 		}
 		addr := locate.CatalogOwner(d, locate.Place{})
 		if addr == "" {
-			return errs.New(errs.Unreachable, "no server has the catalog: check that a table server is running")
+			return errNoCatalog
 		}
 		reply, err = watched(ctx, c, addr, method, request, c.whileAnswers(addr))
 		return harmless(err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/terntables/tern/internal/base/clock"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -28,7 +29,15 @@ func (s *server) lastDrop(ctx context.Context, request *wire.LastDropRequest) (*
 }
 
 // clusterTime is the time by which the server would stamp a put.
-func (s *server) clusterTime(_ context.Context, request *wire.TimeRequest) (*wire.ServerTime, error) {
+func (s *server) clusterTime(ctx context.Context, request *wire.TimeRequest) (*wire.ServerTime, error) {
+	if request.Of != "" {
+		if !slices.Contains(s.serverAddrs(), request.Of) {
+			return nil, errs.New(errs.NotFound, "no server has that address")
+		}
+		ctx, cancel := context.WithTimeout(ctx, clock.MaxDelay)
+		defer cancel()
+		return wire.ClusterTime.Call(ctx, s.Pool, request.Of, &wire.TimeRequest{Other: true})
+	}
 	if request.Other {
 		if !s.time.Standing().Polled {
 			return &wire.ServerTime{}, nil

@@ -24,7 +24,9 @@ The catalog's server says whether one has just gone: from when one leaves its li
 
 Two other ways were weighed. To wait until the silent server answers would stop every import, of any table, while one server is cut off and no master leads. To read the tablets' last timestamps would need all of them to be served, and would not bound the puts that come after the import.
 
-When the bounds narrow again, a chunk that was stamped by the wide ones must still wait for the slowest server. So the wait goes by the widest that they have been.
+When the bounds narrow again, a chunk that was stamped by the wide ones must still wait for the slowest server. So a chosen timestamp is waited for, for up to 6 s. This fix caused [B1231](3231-b1231-a-resumed-import-outranked-a-later-put.md) and [B1232](3232-b1232-a-restart-ended-an-import-at-max-future.md).
+
+A server that only the importer cannot reach would keep the bounds wide for good. So the catalog's server asks it instead. That path is tested on the server's side, but not with a real cut.
 
 ## Test
 

@@ -18,6 +18,8 @@ const (
 // TimeRequest is for the catalog's server, unless it has Other.
 type TimeRequest struct {
 	Other bool `cbor:",omitempty"` // It is for one of ServerTime.Others.
+	// Of is one of those that the caller cannot reach. The catalog's server asks it, and passes the answer on.
+	Of string `cbor:",omitempty"`
 }
 
 // ServerTime is what one server takes for the cluster's time.

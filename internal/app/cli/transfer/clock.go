@@ -19,14 +19,25 @@ func ownTime() tern.Timestamp { return tern.At(processBegan.Add(time.Since(proce
 // clusterClock tells the cluster's time, by which puts are stamped. Servers differ on that by their clocks' errors.
 // A timestamp that the import chooses is by the fastest, and is not used until the slowest has reached it.
 type clusterClock struct {
-	slowest, fastest atomic.Int64 // From ownTime.
-	widest           atomic.Int64 // The most that the two have been apart.
+	slowest, fastest lead // These are bounds, and seconds apart while a server cannot be asked.
+	catalog          lead // That of the catalog's server.
+}
+
+// lead is how far a time is ahead of ownTime.
+type lead struct{ micros atomic.Int64 }
+
+func (l *lead) now() tern.Timestamp { return ownTime() + tern.Timestamp(l.micros.Load()) }
+
+// set moves it only as far as the answer's delay does not explain.
+func (l *lead) set(told, asked, answered tern.Timestamp) {
+	l.micros.Store(min(max(l.micros.Load(), int64(told-answered)), int64(told-asked)))
 }
 
 // follow sets the clock, and keeps it right until ctx ends. Unless it must be exact, it asks only one server.
 func (c *clusterClock) follow(ctx context.Context, cluster *tern.Client, exact bool) error {
-	c.slowest.Store(math.MinInt64) // So that a slow answer makes it late, and never early.
-	c.fastest.Store(math.MinInt64)
+	for _, l := range []*lead{&c.slowest, &c.fastest, &c.catalog} {
+		l.micros.Store(math.MinInt64) // So that a slow answer makes it late, and never early.
+	}
 	if err := c.set(ctx, cluster, exact); err != nil {
 		return err
 	}
@@ -38,32 +49,36 @@ func (c *clusterClock) follow(ctx context.Context, cluster *tern.Client, exact b
 	return nil
 }
 
-// set moves the clock only as far as the answer's delay does not explain.
-func (c *clusterClock) set(ctx context.Context, cluster *tern.Client, exact bool) (err error) {
+func (c *clusterClock) set(ctx context.Context, cluster *tern.Client, exact bool) error {
 	asked := ownTime()
-	var slowest, fastest tern.Timestamp
+	told, err := cluster.Time(ctx)
+	if err != nil {
+		return err
+	}
+	answered := ownTime()
+	c.catalog.set(told, asked, answered)
+	slowest, fastest := told, told
 	if exact {
-		slowest, fastest, err = cluster.TimeBounds(ctx)
-	} else {
-		slowest, err = cluster.Time(ctx)
-		fastest = slowest
+		if slowest, fastest, err = cluster.TimeBounds(ctx); err != nil {
+			return err
+		}
+		asked, answered = answered, ownTime()
 	}
-	if answered := ownTime(); err == nil {
-		low := min(max(c.slowest.Load(), int64(slowest-answered)), int64(slowest-asked))
-		high := min(max(c.fastest.Load(), int64(fastest-answered)), int64(fastest-asked))
-		c.widest.Store(max(c.widest.Load(), min(high-low, 2*clock.MaxLead.Microseconds())))
-		c.slowest.Store(low)
-		c.fastest.Store(high)
-	}
-	return err
+	c.slowest.set(slowest, asked, answered)
+	c.fastest.set(fastest, asked, answered)
+	return nil
 }
 
-func (c *clusterClock) now() tern.Timestamp { return ownTime() + tern.Timestamp(c.fastest.Load()) }
+// now is the time by which to judge timestamps that are given.
+func (c *clusterClock) now() tern.Timestamp { return c.catalog.now() }
 
-// reached returns the time of the slowest server. That is taken to be no further before a result of now
-// than the servers have ever been apart, so that a clock which is set back stalls nothing.
+// choose returns a timestamp that is older than no put so far.
+func (c *clusterClock) choose() tern.Timestamp { return c.fastest.now() }
+
+// reached returns the time of the slowest server. That is taken to be no further before a chosen timestamp, of this run or
+// an earlier one, than the bounds can be apart. So a clock that is set back stalls nothing for longer.
 func (c *clusterClock) reached(chosen tern.Timestamp) tern.Timestamp {
-	return max(ownTime()+tern.Timestamp(c.slowest.Load()), chosen-tern.Timestamp(c.widest.Load()))
+	return max(c.slowest.now(), chosen-tern.Timestamp(2*clock.MaxLead.Microseconds()))
 }
 
 // futureLimit is the table's limit on timestamps. A file is judged as of when its import first began, so that a run

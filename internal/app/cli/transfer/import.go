@@ -145,7 +145,7 @@ func (im *Import) mayChoose() bool {
 // firstTimestamp is for the cells that have none.
 func (im *Import) firstTimestamp() tern.Timestamp {
 	if im.Timestamp == tern.ServerTime {
-		return im.clock.now() / 1000 * 1000 // As Bigtable's clients expect.
+		return im.clock.choose() / 1000 * 1000 // As Bigtable's clients expect.
 	}
 	return im.Timestamp
 }
@@ -376,7 +376,7 @@ func (im *Import) readChunks(ctx context.Context, from *cutter, parse parser, bl
 			c.future.now = im.clock.now()
 		}
 		if im.stampsAsItReads() && began >= earlier.Bytes && err == nil {
-			c.timestamp = stamps.next(began, im.clock.now())
+			c.timestamp = stamps.next(began, im.clock.choose())
 		}
 		go func() {
 			defer close(c.parsed)

@@ -12,8 +12,10 @@ import (
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/clock"
+	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/clustertest"
 )
 
@@ -248,6 +250,48 @@ func TestBugAnImportFollowsThePutOfAServerThatItCannotAsk(t *testing.T) {
 			testkit.Equal(t, "the versions", values, "=after=imported=before")
 		})
 	}
+}
+
+// B1231. An earlier run chose its timestamp while the bounds were wide, and was killed before that time came.
+func TestBugAResumedImportOutranksALaterPut(t *testing.T) {
+	r := newRig(t)
+	im := &Import{Job: r.job("t", CSV), Timestamp: tern.ServerTime}
+	earlier, err := im.load(t.Context(), checkpoint{Job: im.job()})
+	testkit.Check(t, err)
+	now, err := r.client.Time(t.Context())
+	testkit.Check(t, err)
+	earlier.Timestamp = now/1000*1000 + tern.Timestamp(clock.MaxLead.Microseconds())
+	testkit.Check(t, im.save(earlier))
+	im.Resume = true
+	testkit.Check(t, im.Run(t.Context(), strings.NewReader("key,f:v\na,imported\n")))
+	time.Sleep(2 * time.Millisecond)
+	testkit.Check(t, r.client.Table("t").Put(t.Context(), []byte("a"), "f", []byte("v"), []byte("later")))
+	cells := r.cells("t")
+	testkit.Equal(t, fmt.Sprint("the put is the newer of ", cells), len(cells) == 2 && strings.HasSuffix(cells[0], "=later"), true)
+}
+
+// B1232. No master leads, so a server that has died stays listed.
+func TestBugWideBoundsMoveTheTimeByWhichLinesAreJudged(t *testing.T) {
+	r := rigWith(t, clustertest.Options{LeaseTTL: time.Minute})
+	r.job("t", CSV)
+	extra := r.cluster.StartServer()
+	testkit.Check(t, backoff.Until(t.Context(), func() error { return r.client.Move(t.Context(), "t", []byte("a"), extra.Name) }))
+	relay := func(of string) error {
+		_, err := wire.ClusterTime.Call(t.Context(), r.cluster.Stores.Pool, extra.Addr, &wire.TimeRequest{Of: of})
+		return err
+	}
+	testkit.Check(t, relay(r.cluster.Servers[0].Addr))
+	testkit.Equal(t, "a request for a node that is no server is refused", errs.Is(relay(r.cluster.Masters[0].Addr), errs.NotFound), true)
+
+	r.cluster.Masters[0].Kill()
+	extra.Kill()
+	var c clusterClock
+	testkit.Check(t, c.follow(t.Context(), r.client, true))
+	judgedBy := c.now()
+	now, err := r.client.Time(t.Context())
+	testkit.Check(t, err)
+	testkit.Equal(t, "lines are judged by no later time than the server's", judgedBy <= now+tern.Timestamp(time.Second.Microseconds()), true)
+	testkit.Equal(t, "the bounds are wide", c.choose() > judgedBy+tern.Timestamp(time.Second.Microseconds()), true)
 }
 
 // B420. The other export's progress is in another file, so its fresh start leaves the first's.
