@@ -30,7 +30,11 @@ type call struct {
 	parts   []*part            // Nil in place of one that has been returned.
 	cancel  context.CancelFunc // Nil if there is one part.
 	attempt *late.Attempt      // The latest. Nil until there is one.
+	left    []span             // The entries of the parts that have been abandoned.
 }
+
+// span is some adjacent entries of a call.
+type span struct{ from, to int }
 
 func newCall(q *queue, mostParts int) *call {
 	c := &call{queue: q, parts: make([]*part, 0, mostParts)}
@@ -57,7 +61,9 @@ func (c *call) run() {
 	}
 	c.mu.Unlock()
 
-	failures, attempt, err := c.send(ctx, r, row, behalf.of(c.begin))
+	failures, attempt, err := c.send(ctx, r, row, behalf.of(func(s *late.Sender, h *late.Heard) (*late.Attempt, error) {
+		return c.begin(s, h, r)
+	}))
 	if c.bytes <= maxPartBytes {
 		requests.Put(r)
 	}
@@ -99,7 +105,7 @@ func (c *call) abandon(p *part, reason error) {
 	if at < 0 || c.cancel == nil {
 		return
 	}
-	c.parts[at] = nil
+	c.parts[at], c.left = nil, append(c.left, span{p.offset, p.offset + len(p.entries)})
 	attempt, unknown := c.attempt, errs.New(errs.Unknown, "no answer from %s: %w", p.server.Addr, reason)
 	if attempt != nil {
 		attempt.Abandon()
@@ -160,17 +166,22 @@ func (r *request) encode(parts []*part) (row []byte) {
 	return bytes.Clone(cells.Row(0))
 }
 
-// keepOnly marks all the other entries of the message as left out.
-func (r *request) keepOnly(indexes []int) {
+// leaveOut marks some entries of the message, so that the server refuses them.
+func (r *request) leaveOut(entries span) {
 	if len(r.message.Entries) == 0 {
 		r.message.Entries = slices.Repeat([]int{1}, r.entries)
 	}
-	sizes := r.message.Entries
+	sizes := r.message.Entries[entries.from:entries.to]
 	for i, size := range sizes {
 		sizes[i] = min(size, -size)
 	}
+}
+
+// keepOnly leaves all the other entries out.
+func (r *request) keepOnly(indexes []int) {
+	r.leaveOut(span{0, r.entries})
 	for _, i := range indexes {
-		sizes[i] = -sizes[i]
+		r.message.Entries[i] = -r.message.Entries[i]
 	}
 }
 
@@ -248,18 +259,23 @@ func (c *call) sendOnce(ctx context.Context, r *request, row []byte, begin begin
 	return failures, attempt, nil
 }
 
-var errSharerGaveUp = errs.New(errs.Busy, "not sent, because a write that shared its call was given up")
+var errAllGaveUp = errs.New(errs.Unreachable, "not sent: %w", context.Canceled)
 
-// begin makes an attempt, unless some part has been abandoned. The cells of that one must not be sent again.
-func (c *call) begin(s *late.Sender, h *late.Heard) (_ *late.Attempt, err error) {
+// begin makes an attempt, and leaves the parts that have been abandoned out of its request. Their callers wait for no later attempt.
+func (c *call) begin(s *late.Sender, h *late.Heard, r *request) (_ *late.Attempt, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	callers := make([]late.Caller, len(c.parts))
-	for i, p := range c.parts {
-		if p == nil {
-			return nil, errSharerGaveUp
+	callers := make([]late.Caller, 0, len(c.parts))
+	for _, p := range c.parts {
+		if p != nil {
+			callers = append(callers, late.Caller{Context: p.write.ctx, Change: p.write.change})
 		}
-		callers[i] = late.Caller{Context: p.write.ctx, Change: p.write.change}
+	}
+	if len(callers) == 0 {
+		return nil, errAllGaveUp
+	}
+	for _, entries := range c.left {
+		r.leaveOut(entries)
 	}
 	c.attempt, err = s.Begin(h, c.bytes, callers...)
 	return c.attempt, err

@@ -18,6 +18,8 @@ const (
 	maxSharedBytes = 128 << 10
 	// maxPassedOver bounds the waiting parts that are looked at for a call and cannot go in it, so that a backlog does not make calls dearer.
 	maxPassedOver = 256
+	// Half of ampleTime is the usual life of an attempt, so a write that has that much cuts no other's short.
+	ampleTime = 2 * time.Second
 )
 
 // destination is one table at one server.
@@ -149,7 +151,7 @@ func (q *queue) take(now time.Time) *call {
 	var stamped stampedColumns
 	several, passed := q.waiting.Len() > 1, 0
 	for place := range q.waiting.Next(now, &q.window) {
-		if p := place.Value; len(c.parts) > 0 && p.goesAlone() || several && p.bytes < fullBytes && !stamped.addAll(p.stamped) {
+		if p := place.Value; len(c.parts) > 0 && !p.mayJoin(c, now) || several && p.bytes < fullBytes && !stamped.addAll(p.stamped) {
 			passed++
 		} else {
 			q.waiting.Remove(place)
@@ -173,6 +175,20 @@ func (q *queue) take(now time.Time) *call {
 }
 
 func (p *part) goesAlone() bool { return p.bytes >= fullBytes || p.write.caller.isAlone() }
+
+// mayJoin keeps apart writes that have much more time than each other, since a direct attempt runs out at the first deadline of its parts.
+func (p *part) mayJoin(c *call, now time.Time) bool {
+	own, first := p.timeLeft(now), c.parts[0].timeLeft(now)
+	return !p.goesAlone() && (c.queue.to.relayed || max(own, first) <= 2*min(own, first))
+}
+
+// timeLeft is at most ampleTime.
+func (p *part) timeLeft(now time.Time) time.Duration {
+	if p.place.Deadline.IsZero() {
+		return ampleTime
+	}
+	return min(p.place.Deadline.Sub(now), ampleTime)
+}
 
 func (c *call) isFull() bool {
 	return len(c.parts) > 0 && (c.parts[0].goesAlone() || c.bytes >= maxSharedBytes || len(c.parts) == wire.MaxShares)

@@ -25,9 +25,11 @@ type via struct {
 	wanted time.Time // As in late.Relaying. Zero unless the write is a gateway's.
 
 	// These are set when its call begins, and guarded by that call's lock.
+	sent     time.Time
 	relaying *late.Relaying
 	validity late.ShareValidity
 	copies   once.Copies
+	setBack  bool // Some copy has run out, or has had no answer.
 	// holder is the exchange whose answer the share waits for. It is nil while the share waits for another.
 	holder *exchange
 }
@@ -54,7 +56,7 @@ func (w *write) chooseRelays() (relayed int) {
 	if len(w.small) < len(w.cutParts) || len(w.pending) > 0 {
 		wake = raised // Those must not wait.
 	}
-	relays.ways(w.ctx, w.ways, func(i int) *locate.Server { return w.small[i].server }, false, wake)
+	relays.ways(w.ctx, w.ways, func(i int) *locate.Server { return w.small[i].server }, w.follows, wake)
 	wanted, err := w.wantedAt()
 	for i, p := range w.small {
 		if way := w.ways[i]; !way.direct && err == nil { // A direct attempt will meet the error too.

@@ -74,6 +74,7 @@ type member struct {
 	// wanted is when a share first found no way to it, and trialAt the earliest that one may go direct then. It is zero while there is a way.
 	wanted, trialAt time.Time
 	direct          bool // Its shares go direct until there is a way again.
+	slowness        slowness
 
 	relay relayState
 }
@@ -94,6 +95,8 @@ type way struct {
 	heard  *late.Heard
 	sender uint64
 	direct bool
+	// inSpell says that many of the owner's shares have been too slow, so that it matters how this one fares.
+	inSpell bool
 	// soon, unless it is nil, is closed in a moment, when there may be a relay.
 	soon <-chan struct{}
 }
@@ -123,20 +126,31 @@ func (r *relays) patience() time.Duration {
 // pollEvery paces all that a client asks because a share has no way.
 func (r *relays) pollEvery() time.Duration { return r.gap() / 4 }
 
-// wayTo chooses for a share of an owner. A copy cancels nothing and overtakes nothing, so it needs no settled sender. It needs r.mu.
-func (r *relays) wayTo(m *member, isCopy bool, now time.Time) (w way) {
+// wayTo chooses for a share of an owner, which follows the writes that had returned by some time.
+// That is zero for a copy, which cancels nothing and overtakes nothing. It needs r.mu.
+func (r *relays) wayTo(m *member, follows, now time.Time) (w way) {
 	if now.Before(m.pausedTo) {
 		return w
 	}
+	if m.slowness.direct.lasts(now) {
+		m.slowness.prolong(now)
+		return way{direct: true}
+	}
 	relay, missed, soon := r.relayOf(m, now)
 	// An attempt that was given up must be cancelled by a direct one, unless a reading shows that it has run out.
-	unsettled := relay != nil && !isCopy && !m.sender.Settled()
+	var unsettled, wasDirect bool
+	if relay != nil && !follows.IsZero() {
+		unsettled, wasDirect = m.sender.MustCancel(follows)
+	}
 	if relay != nil && !unsettled {
 		m.wanted, m.direct = time.Time{}, false
-		return way{relay: relay.server, heard: m.heard, sender: m.sender.ID()}
+		return way{relay: relay.server, heard: m.heard, sender: m.sender.ID(), inSpell: m.slowness.inSpell(now)}
 	}
-	if unsettled {
+	if m.slowness.prolong(now); unsettled {
 		r.await(relay, m, now)
+	}
+	if wasDirect { // The client calls this owner anyway, so to wait would spare it nothing.
+		return way{direct: true}
 	}
 	if m.wanted.IsZero() {
 		m.wanted, m.trialAt = now, now.Add(r.gap()/2+rand.N(r.gap()/2))
@@ -155,7 +169,7 @@ func (r *relays) wayTo(m *member, isCopy bool, now time.Time) (w way) {
 }
 
 // relayOf returns the first of a group's candidates that is up and reaches an owner, and asks for what it lacks to tell.
-// It looks no further than two that are up and miss the owner, and then says so. It needs r.mu.
+// It looks no further than two that are up and miss the owner, and then says so. One that has been too slow comes last. It needs r.mu.
 func (r *relays) relayOf(m *member, now time.Time) (relay *member, missed bool, soon <-chan struct{}) {
 	if m.group == nil || r.outdated {
 		r.start(&r.listing, now, r.pollEvery(), r.list)
@@ -166,11 +180,16 @@ func (r *relays) relayOf(m *member, now time.Time) (relay *member, missed bool, 
 		}
 		return nil, false, r.listing.worthWaiting(now)
 	}
+	var slow *member
 	misses := 0
 	for _, relay := range m.group[:min(candidates, len(m.group))] {
 		state := &relay.relay
 		switch reaches := slices.Contains(m.reachedBy, relay); {
 		case state.up && reaches && m.heard.Usable(now):
+			if m.slowness.avoids(relay, now) {
+				slow = relay
+				continue
+			}
 			if state.stale || now.Sub(state.readAt) >= readEvery {
 				r.read(relay, now, r.pollEvery())
 			}
@@ -178,7 +197,7 @@ func (r *relays) relayOf(m *member, now time.Time) (relay *member, missed bool, 
 		case state.up && !reaches && now.Sub(state.readAt) < readEvery:
 			r.await(relay, m, now)
 			if misses++; misses == min(2, len(m.group)) {
-				return nil, true, nil
+				return slow, slow == nil, nil
 			}
 		default:
 			if r.read(relay, now, r.pollEvery()); state.reading.worthWaiting(now) != nil {
@@ -187,7 +206,7 @@ func (r *relays) relayOf(m *member, now time.Time) (relay *member, missed bool, 
 		}
 	}
 	r.start(&r.listing, now, r.gap(), r.list) // They may all have left.
-	return nil, false, nil
+	return slow, false, nil
 }
 
 // await has a relay say when it hears from a member. It needs r.mu.
@@ -200,7 +219,7 @@ func (r *relays) await(relay, m *member, now time.Time) {
 
 // ways sets the way of each of some shares. It waits for the answers that are due in a moment. If no share has a way then,
 // it waits a little longer for news, or until wake is raised.
-func (r *relays) ways(ctx context.Context, ways []way, owner func(int) *locate.Server, isCopy bool, wake <-chan struct{}) {
+func (r *relays) ways(ctx context.Context, ways []way, owner func(int) *locate.Server, follows time.Time, wake <-chan struct{}) {
 	for waits := 0; ; waits++ {
 		var soon <-chan struct{}
 		none, now := true, time.Now()
@@ -208,7 +227,7 @@ func (r *relays) ways(ctx context.Context, ways []way, owner func(int) *locate.S
 		pause := r.pollEvery()
 		for i := range ways {
 			m := r.memberAt(owner(i))
-			w := r.wayTo(m, isCopy, now)
+			w := r.wayTo(m, follows, now)
 			if ways[i], none = w, none && w.relay == nil && !w.direct; w.soon != nil {
 				soon = w.soon
 			}

@@ -34,7 +34,7 @@ type retry struct {
 type lastBusy struct{ err error }
 
 func (b *lastBusy) note(err error) {
-	if errs.Is(err, errs.Corrupt) || errs.Is(err, errs.Busy) && !errors.Is(err, errCallersUnheard) && !errors.Is(err, errSharerGaveUp) {
+	if errs.Is(err, errs.Corrupt) || errs.Is(err, errs.Busy) && !errors.Is(err, errCallersUnheard) {
 		b.err = err
 	}
 }

@@ -48,6 +48,7 @@ func (c *call) runRelayed() {
 	var wanted time.Time
 	var relaying *late.Relaying
 	var err error
+	now := time.Now()
 	for i, p := range c.parts {
 		if p.write != of || !p.via.wanted.Equal(wanted) {
 			of, wanted = p.write, p.via.wanted
@@ -61,7 +62,7 @@ func (c *call) runRelayed() {
 		if of.caller != nil {
 			p.via.sender = of.caller.id
 		}
-		p.via.relaying, p.via.validity = relaying, relaying.ValidityFor(p.via.sender, p.via.heard)
+		p.via.sent, p.via.relaying, p.via.validity = now, relaying, relaying.ValidityFor(p.via.sender, p.via.heard)
 		x.shares = append(x.shares, i)
 	}
 	if len(x.shares) == 0 {
@@ -208,6 +209,7 @@ func (x *exchange) fellSilent() {
 	var open []int
 	for _, i := range x.shares {
 		if i >= 0 && c.parts[i] != nil && c.parts[i].via.holder == x {
+			c.queue.client.relays.noteSetback(c.parts[i])
 			c.parts[i].via.holder, open = nil, append(open, i)
 		}
 	}
@@ -234,6 +236,7 @@ func (x *exchange) hear(answer *wire.ShareOutcomes, rest error) {
 		switch {
 		case n < len(answer.Logged) && answer.Logged[n].Position != 0:
 			c.queue.client.directory.Wrote(answer.Logged[n])
+			c.queue.client.relays.noteApplied(p)
 			c.finishShare(i, nil, nil)
 			continue
 		case failure != nil && failure.Error != nil:
@@ -257,6 +260,9 @@ var errBesideMisrouted = errs.New(errs.Busy, "not applied, because the tablet of
 // failed acts on the answer to one copy. It reports whether another is to be sent. It needs the call's lock.
 func (x *exchange) failed(i int, f *wire.ShareFailure) (again bool) {
 	c, p := x.call, x.call.parts[i]
+	if f.Error.Overdue || errs.Silent(f.Error) {
+		c.queue.client.relays.noteSetback(p)
+	}
 	p.via.copies.Heard(once.AnswerOf(f.Error))
 	switch step := p.via.copies.Next(); {
 	case step == once.Rename && f.Error.Kind.Final():
@@ -298,7 +304,7 @@ func (c *call) repeat(open []int, pause backoff.Backoff) {
 		if c.mu.Unlock(); len(open) == 0 {
 			return
 		}
-		relays.ways(context.Background(), ways[:len(open)], func(n int) *locate.Server { return owners[open[n]] }, true, nil)
+		relays.ways(context.Background(), ways[:len(open)], func(n int) *locate.Server { return owners[open[n]] }, time.Time{}, nil)
 
 		var exchanges []*exchange
 		var left []int
@@ -343,6 +349,7 @@ func (c *call) giveUp(i int, why error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if p := c.parts[i]; p != nil {
+			c.queue.client.relays.noteSetback(p)
 			p.via.relaying.Attempt(c.queue.client.senderTo(p.server.Addr), &p.via.validity).Abandon()
 			c.finishShare(i, nil, errs.New(errs.Unknown, "no answer from %s: %w", p.server.Addr, why))
 		}

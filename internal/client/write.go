@@ -132,6 +132,7 @@ type write struct {
 	entries      int
 	made         Moment
 	began        time.Time
+	follows      time.Time     // The pending entries come after all writes that had returned by then.
 	favoured     bool          // Some part has been served from a line with a backlog. That is wasted unless the rest follow.
 	tied         *window.Batch // Nil, or tie.
 	wake         notify.Signal // Raised when returned needs a look.
@@ -184,6 +185,7 @@ func (w *write) release() {
 // run returns when every entry has been acknowledged or has failed, and no queue refers to the write.
 func (w *write) run() {
 	w.began = time.Now()
+	w.follows = w.began
 	var gaveUp error
 	for queued := 0; queued > 0 || len(w.pending) > 0; {
 		if gaveUp == nil && w.refusal != nil && len(w.pending) > 0 {
@@ -477,6 +479,9 @@ func (w *write) newPart(to destination) *part {
 // settle fails the entries of a part that failed, and makes pending again those that
 // were refused for now or did not fit.
 func (w *write) settle(p *part) {
+	if len(p.overflow) > 0 {
+		w.follows = time.Now()
+	}
 	if p.via.relay != nil && w.settleShare(p) {
 		return
 	}

@@ -48,11 +48,25 @@ func (h *Heard) WithEpoch(epoch uint64) *Heard {
 	return &later
 }
 
-// Settled reports whether the sender has nothing to cancel. Only then may its next attempt be relayed, since that cancels nothing.
+// Settled reports whether the sender has nothing to cancel.
 func (s *Sender) Settled() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.abandoned) == 0
+}
+
+// MustCancel reports whether a write that began at some time has to cancel an attempt, and whether one of those went straight to the node.
+// A relayed attempt cancels nothing. But a write does not follow a relayed one that was abandoned only after it had begun.
+func (s *Sender) MustCancel(began time.Time) (some, direct bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, its := range s.abandoned {
+		if !its.relayed {
+			return true, true
+		}
+		some = some || !its.at.After(began)
+	}
+	return some, false
 }
 
 // Settle forgets the abandoned attempts that a relay's reading shows to have run out.
@@ -99,7 +113,7 @@ func (r *Relaying) ValidityFor(sender uint64, h *Heard) ShareValidity {
 
 // Attempt returns one of the attempts, so that it can be abandoned.
 func (r *Relaying) Attempt(s *Sender, validity *ShareValidity) *Attempt {
-	return &Attempt{Validity: validity.Validity(), sender: s, ends: r.Ends}
+	return &Attempt{Validity: validity.Validity(), sender: s, ends: r.Ends, relayed: true}
 }
 
 // Cancel returns nil once the attempt of that name can pass no Check.

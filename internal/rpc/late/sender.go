@@ -38,9 +38,9 @@ type Sender struct {
 	mu     sync.Mutex
 	id     uint64
 	sample *Heard // Nil if the node must be asked.
-	// abandoned has each attempt that may still land, with the BootID that it names. It leaves when the node
+	// abandoned has each attempt that may still land. It leaves when the node
 	// has acknowledged a later one, or has been seen to pass its Until.
-	abandoned map[Name]uint64
+	abandoned map[Name]abandonment
 
 	extra     time.Duration // What attempts get besides the window, until extraEnds.
 	extraEnds time.Time
@@ -48,6 +48,12 @@ type Sender struct {
 	took, earned time.Duration
 
 	trips trips
+}
+
+type abandonment struct {
+	bootID  uint64 // That the attempt names.
+	relayed bool
+	at      time.Time
 }
 
 // Heard is a clock sample, and when it came.
@@ -94,7 +100,7 @@ func (s *Sender) readAnew(ask func() (*ClockSample, error)) (*Heard, error) {
 
 // passed notes that the node has been seen at some Elapsed. It needs s.mu.
 func (s *Sender) passed(bootID uint64, elapsed time.Duration) {
-	maps.DeleteFunc(s.abandoned, func(n Name, its uint64) bool { return its == bootID && n.Until <= elapsed })
+	maps.DeleteFunc(s.abandoned, func(n Name, its abandonment) bool { return its.bootID == bootID && n.Until <= elapsed })
 }
 
 // Change is what all the attempts at one change share. They keep the extra time that they earn, so a change that is
@@ -128,6 +134,7 @@ type Attempt struct {
 	changes     []*Change // Of its callers.
 	limit       *Limit    // Nil unless it has a Stop.
 	settles     []Name    // All that had been abandoned when it began.
+	relayed     bool      // Such an attempt has one caller, and is abandoned once.
 
 	// The sender's lock guards these.
 	lapses  time.Time // Zero if it needs no confirming. By then, the receiver's clock has passed every Lapses that was sent.
@@ -174,8 +181,8 @@ func (s *Sender) Begin(h *Heard, bytes int, callers ...Caller) (*Attempt, error)
 	if lapses := a.began.Add(s.trips.lapse()); a.ends.Sub(lapses) > unconfirmedExtra {
 		a.lapses, a.Lapses = lapses, max(h.elapsedBy(lapses), 1)
 	}
-	for name, bootID := range s.abandoned {
-		if a.settles = append(a.settles, name); bootID == h.BootID {
+	for name, its := range s.abandoned {
+		if a.settles = append(a.settles, name); its.bootID == h.BootID {
 			a.Cancelled = append(a.Cancelled, name)
 		}
 	}
@@ -205,9 +212,9 @@ func (a *Attempt) Abandon() {
 	s.sample = nil // So a node that is silent is sent no more of them, and the next clock sample clears those that have run out.
 	a.givenUp = true
 	if s.abandoned == nil {
-		s.abandoned = map[Name]uint64{}
+		s.abandoned = map[Name]abandonment{}
 	}
-	s.abandoned[a.Name] = a.BootID
+	s.abandoned[a.Name] = abandonment{a.BootID, a.relayed, time.Now()}
 }
 
 // End is told how the call ended, or an Overdue refusal of some part of it.

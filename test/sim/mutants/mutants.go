@@ -557,7 +557,7 @@ var mutants = []mutant{
 	},
 	{
 		"relay a write that must call another off", "internal/client/relays.go",
-		" && !m.sender.Settled()", " && false",
+		" && !follows.IsZero()", " && false",
 		[]string{"TestARelayedWriteCannotLandOnceItsCallHasReturned"},
 	},
 	{

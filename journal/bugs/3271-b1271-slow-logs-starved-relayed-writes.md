@@ -1,0 +1,24 @@
+# B1271: Slow logs starved relayed writes
+
+## How it showed
+
+An independent test of the core made each write to the logs take 0.6 s, with 12 servers and 20 batches a second. Over 90% of the relayed batches failed at their deadline of 10 s, for as long as that lasted.
+The same client's direct batches all succeeded. Nothing was lost or wrong.
+
+## Cause
+
+A relay breaks a delivery off after 500 ms, takes the owner for silent, and declines the shares behind it. Its next question needs no log, so it hears from the owner again at once.
+Each such reading reset the writer's patience, which therefore never ran out.
+
+## Fix
+
+The writer judges the way to an owner by its shares too. Once most have been too slow for as long as its patience, it sends them direct for a time: [1750](../1750-a-way-is-judged-by-its-shares.md).
+
+## Test
+
+`sim.TestBugSlowLogsStarveRelayedWrites`. With a deadline of 10 s, 333 of 360 batches failed, and now none does. With one of 2 s none fails after the first 8 s.
+
+## Cost
+
+The batches of the first 5 s still wait for up to 7 s, and fail if they have less. With 2,000 writers that time is 45 s.
+While the logs stay slow, each writer has connections to all its owners. It returns to the relays up to a minute after the fault's end.
