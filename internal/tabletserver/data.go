@@ -286,6 +286,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 		}
 		if chunk.Logged = logged; !chunk.Last {
 			if watched == nil {
+				snapshot.LastScanBegun()
 				watched = s.longScans.watch(&longScan{snapshot, peer})
 			}
 			err := peer.Send(chunk.Pieces()...)

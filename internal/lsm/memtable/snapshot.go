@@ -53,10 +53,19 @@ func (s *Snapshot) Close() {
 	}
 }
 
+// Shed is Close for a snapshot that is kept. It holds no memory afterwards, and can only tell of its deletes and its timestamps.
+func (s *Snapshot) Shed() {
+	s.Close()
+	*s = Snapshot{oldest: s.oldest, deletes: s.deletes}
+}
+
 // OutdatedMemory returns at most how much memory the snapshot holds that its memtable's budget no longer counts.
 // Any goroutine may call it, until the snapshot is closed.
 func (s *Snapshot) OutdatedMemory() (bytes int64) {
 	m := s.of
+	if m == nil {
+		return 0
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.size != s.then { // It may have packed since.

@@ -427,3 +427,36 @@ func BenchmarkPrepareAmongDeletes(b *testing.B) {
 		r.check(err)
 	}
 }
+
+func TestAScanLetsGoOfMemtablesThatItHasNoUseFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		rows  keys.Set
+		cells int
+		kept  bool
+	}{
+		"old rows":        {keys.Set{keys.Prefix([]byte("a"))}, 2, false},
+		"packed rows too": {keys.Set{{End: []byte("c")}}, 3, true},
+		"all rows":        {keys.Set{{}}, 4, true},
+		"a later range":   {keys.Set{keys.Prefix([]byte("a")), keys.Prefix([]byte("c"))}, 3, true},
+	} {
+		r := newRig(t, 1<<20)
+		tab := Open(r.env, keys.Range{}, Contents{Families: schema.Families{{Name: "f"}}})
+		r.apply(tab, put("a1", "f", "", 1, "stored"), put("a2", "f", "", 1, "stored"))
+		r.flush(tab)
+		r.apply(tab, put("b", "f", "", 1, "packed"))
+		r.pack(tab, r.durable())
+		r.apply(tab, put("c", "f", "", 1, "unpacked"))
+		v := tab.View(Latest)
+		cursor := v.ScanForClient(t.Context(), c.rows, ScanOptions{})
+		first, err := cursor.Next()
+		r.check(err)
+		cells := first.To - first.From
+		v.LastScanBegun()
+		r.flush(tab)
+		kept := v.OutdatedMemory() > 0
+		r.each(cursor, func(*cell.Cell) { cells++ })
+		if v.Close(); kept != c.kept || cells != c.cells {
+			t.Errorf("%s: it has read %d cells, and kept the memtable: %v", name, cells, kept)
+		}
+	}
+}

@@ -36,6 +36,8 @@ type View struct {
 
 	memtableDeletes bool         // The memtables held a delete, even one that is not yet durable.
 	memtableCells   atomic.Int64 // See MemtableCells.
+	// memtableUses counts the scans of several ranges, and the cursors over memtables but for those that have proved empty.
+	memtableUses atomic.Int32
 }
 
 // View returns a snapshot that holds the records up to upTo, each of them whole,
@@ -106,6 +108,15 @@ func (v *View) closeBuffers() {
 // Contents returns the stored part of what the view sees.
 func (v *View) Contents() Contents { return v.edition.Contents }
 
+// LastScanBegun says that the view will be given no further scan. It lets go of the memtables if the scans so far have no use for them.
+func (v *View) LastScanBegun() {
+	if v.memtableUses.Load() == 0 {
+		for i := range v.buffers {
+			v.buffers[i].Shed()
+		}
+	}
+}
+
 // OutdatedMemory is that of memtable.Snapshot, for all the view's.
 func (v *View) OutdatedMemory() (bytes int64) {
 	for i := range v.buffers {
@@ -137,6 +148,7 @@ func (v *View) Scan(ctx context.Context, set keys.Set, o ScanOptions) block.Curs
 	if len(set) == 1 {
 		return open(set[0], o)
 	}
+	v.memtableUses.Add(1)
 	for i := range v.buffers {
 		v.buffers[i].ExpectScans(set)
 	}
@@ -169,8 +181,9 @@ func (v *View) scan(ctx context.Context, r keys.Range, o ScanOptions, horizon cl
 	stored := len(layers)
 	layers = appendBuffers(layers, v.buffers, r, o)
 	for i := stored; i < len(layers); i++ {
-		layers[i].Cursor = &countingCursor{Cursor: layers[i].Cursor, cells: &v.memtableCells}
+		layers[i].Cursor = &countingCursor{Cursor: layers[i].Cursor, view: v}
 	}
+	v.memtableUses.Add(int32(len(layers) - stored))
 	return mergeiter.New(ctx, layers,
 		mergeiter.Options{Rules: c.rules(c.RuleVersion, horizon), Reverse: o.Reverse, Limits: limits, Dead: dead, Account: o.Account, Patience: o.Patience})
 }
@@ -193,15 +206,25 @@ func affecting(list []Slice, wanted *cell.Bounds) []Slice {
 	return kept
 }
 
-// countingCursor counts the cells that it yields.
+// countingCursor counts the cells that it yields from a memtable. If there are none, it lets go of that at once.
 type countingCursor struct {
 	block.Cursor
-	cells *atomic.Int64
+	view         *View
+	begun, empty bool
 }
 
 func (c *countingCursor) Next() (block.Span, error) {
+	if c.empty {
+		return block.Span{}, io.EOF
+	}
 	span, err := c.Cursor.Next()
-	c.cells.Add(int64(span.To - span.From))
+	c.view.memtableCells.Add(int64(span.To - span.From))
+	if err == io.EOF && !c.begun { // A wrapped EOF is a failure, not the end.
+		c.empty = true
+		c.Close()
+		c.view.memtableUses.Add(-1)
+	}
+	c.begun = true
 	return span, err
 }
 

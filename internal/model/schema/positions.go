@@ -39,7 +39,7 @@ func (ps *Positions) UnmarshalJSON(data []byte) error {
 	for _, b := range packed {
 		varints += int(^b >> 7) // Each ends with a byte whose top bit is clear.
 	}
-	*ps = slices.Grow(Positions(nil), varints/3)
+	*ps = slices.Grow(Positions(nil), varints/4)
 	for partition := int32(0); len(packed) > 0; {
 		var numbers [4]int64
 		for i := range numbers {

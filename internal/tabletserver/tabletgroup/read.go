@@ -193,6 +193,9 @@ func (s *Snapshot) Scan(ctx context.Context, set keys.Set, o tablet.ScanOptions)
 	return cursor
 }
 
+// LastScanBegun is that of tablet.View.
+func (s *Snapshot) LastScanBegun() { s.view.LastScanBegun() }
+
 // OutdatedMemory is that of tablet.View. It also returns what all the group's memtables have freed since the snapshot
 // was taken, which is about the most that it and all later ones can hold together.
 func (s *Snapshot) OutdatedMemory() (bytes, freedSince int64) {
