@@ -3,6 +3,7 @@
 ## How it showed
 
 An independent test of the clients killed servers under a bridge, while a user changed every new row. 21 kills undid 28 changes.
+An independent test of the imports saw a running import undo a delete in the same way, since both use `BulkOptions.AtLeastOnce`.
 
 ## Cause
 

@@ -264,7 +264,7 @@ func TestBugAnMQTTBridgeThatTakesASessionAmidARoundRepeatsNothing(t *testing.T) 
 	})
 }
 
-// B1103. The server takes the write, and its answers are lost as if it had died.
+// B1103. The server takes the write, and its answers are lost as if it had died. An import resends in the same way, by BulkOptions.AtLeastOnce.
 func TestBugABridgeSendsAWriteOfUnknownOutcomeOverADelete(t *testing.T) {
 	onStage(t, calm(), func(st *stage) {
 		st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: fedTable, Families: oneFamily}))
