@@ -160,9 +160,17 @@ func TestCellsBeyondTheFutureLimitAreRefusedRowByRowAndNoneThatWasAcknowledgedIs
 				case 2:
 					_ = st.admin.Merge(ctx, notes, key) // The last tablet has no neighbour.
 				case 3:
+					const fence = "fenced a server"
+					fences := st.diary.count(fence)
 					restart := st.servers[1+dice.IntN(s.Servers-1)].kill()
 					verify(notes)
 					restart()
+					st.eventually(serviceLimit, func(context.Context) error { // Until then, the status may count the dead process.
+						if st.diary.count(fence) == fences {
+							return errors.New("the killed server has not been fenced")
+						}
+						return nil
+					})
 					st.awaitServers()
 				}
 			}
