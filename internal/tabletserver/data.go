@@ -287,7 +287,7 @@ func (s *server) read(ctx context.Context, request *wire.ReadRequest, peer *rpc.
 		if chunk.Logged = logged; !chunk.Last {
 			if watched == nil {
 				snapshot.LastScanBegun()
-				watched = s.longScans.watch(&longScan{snapshot, peer})
+				watched = s.longScans.watch(&longScan{snapshot, peer, string(wire.CatalogKey(request.Table, snapshot.Tablet.Start))})
 			}
 			err := peer.Send(chunk.Pieces()...)
 			trace.Spent("send")

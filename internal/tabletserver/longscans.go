@@ -1,7 +1,6 @@
 package tabletserver
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -20,18 +19,19 @@ const (
 // longScan is an answer that has more than one chunk.
 type longScan struct {
 	snapshot interface {
-		OutdatedMemory() (bytes, freedSince int64)
+		OutdatedMemory() (bytes, freedBefore, freedNow int64)
 	}
 	caller interface {
 		Stalled() bool
 		Evict()
 	}
+	tablet string // Tells it from the server's others.
 }
 
 // longScans has a timer only while it has scans. The zero value is ready.
 type longScans struct {
-	mu       sync.Mutex // Guards the fields below, and keeps the snapshots open.
-	open     map[*longScan]bool
+	mu       sync.Mutex  // Guards the fields below, and keeps the snapshots open.
+	open     []*longScan // Oldest first.
 	sweeping bool
 }
 
@@ -39,10 +39,7 @@ type longScans struct {
 func (l *longScans) watch(scan *longScan) *longScan {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.open == nil {
-		l.open = map[*longScan]bool{}
-	}
-	l.open[scan] = true
+	l.open = append(l.open, scan)
 	if !l.sweeping {
 		l.sweeping = true
 		time.AfterFunc(sweepScansEvery, l.sweep)
@@ -55,7 +52,7 @@ func (l *longScans) forget(scan *longScan) {
 	if scan != nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		delete(l.open, scan)
+		l.open = slices.DeleteFunc(l.open, func(other *longScan) bool { return other == scan })
 	}
 }
 
@@ -66,22 +63,56 @@ func (l *longScans) sweep() {
 	if l.sweeping = len(l.open) > 0; l.sweeping {
 		time.AfterFunc(sweepScansEvery, l.sweep)
 	}
-	type holder struct {
-		*longScan
-		bytes, freedSince int64
-	}
-	var holders []holder
+	holders := l.holders()
 	var total int64
-	for scan := range l.open {
-		if bytes, freedSince := scan.snapshot.OutdatedMemory(); bytes > 0 && freedSince > maxOutdatedBytes {
-			holders, total = append(holders, holder{scan, bytes, freedSince}), total+bytes
-		}
+	for _, h := range holders {
+		total += h.bytes
 	}
-	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(a.freedSince, b.freedSince) })
-	for ; len(holders) > 1 && total > maxOutdatedBytes; holders = holders[1:] {
-		if h := holders[0]; h.caller.Stalled() {
-			h.caller.Evict()
+	for i := len(holders) - 1; i > 0 && total > maxOutdatedBytes; i-- {
+		if h := holders[i]; h.evictStalled() {
 			total -= h.bytes
 		}
 	}
+}
+
+// holder is the scans of one tablet between whose snapshots nothing was freed. They hold the same memory.
+type holder struct {
+	scans []*longScan
+	bytes int64
+}
+
+// holders returns those that count against the limit, oldest first. It needs l.mu.
+func (l *longScans) holders() (holders []holder) {
+	type identity struct {
+		tablet      string
+		freedBefore int64
+	}
+	indexOf := map[identity]int{}
+	for _, scan := range l.open {
+		bytes, freedBefore, freedNow := scan.snapshot.OutdatedMemory()
+		if bytes == 0 || freedNow-freedBefore <= maxOutdatedBytes {
+			continue
+		}
+		id := identity{scan.tablet, freedBefore}
+		i, found := indexOf[id]
+		if !found {
+			i, holders = len(holders), append(holders, holder{})
+			indexOf[id] = i
+		}
+		holders[i] = holder{append(holders[i].scans, scan), max(holders[i].bytes, bytes)}
+	}
+	return holders
+}
+
+// evictStalled reports whether that was all of them.
+func (h holder) evictStalled() (all bool) {
+	all = true
+	for _, scan := range h.scans {
+		if scan.caller.Stalled() {
+			scan.caller.Evict()
+		} else {
+			all = false
+		}
+	}
+	return all
 }

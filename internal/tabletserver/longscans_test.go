@@ -13,9 +13,12 @@ type madeUpScan struct {
 	evicted           chan struct{}
 }
 
-func (s *madeUpScan) OutdatedMemory() (bytes, freedSince int64) { return s.bytes, s.freedSince }
-func (s *madeUpScan) Stalled() bool                             { return s.stalled }
-func (s *madeUpScan) Evict()                                    { close(s.evicted) }
+func (s *madeUpScan) OutdatedMemory() (bytes, freedBefore, freedNow int64) {
+	return s.bytes, -s.freedSince, 0
+}
+
+func (s *madeUpScan) Stalled() bool { return s.stalled }
+func (s *madeUpScan) Evict()        { close(s.evicted) }
 
 // B1123
 func TestBugStalledScansKeepFlushedMemtables(t *testing.T) {
@@ -29,6 +32,7 @@ func TestBugStalledScansKeepFlushedMemtables(t *testing.T) {
 		"the oldest stays, however large": {[]madeUpScan{{9 * limit, 9 * limit, true, nil}, {1, 2 * limit, true, nil}}, []int{1}},
 		"one that is read stays":          {[]madeUpScan{{limit, 4 * limit, true, nil}, {limit, 3 * limit, true, nil}, {limit, 2 * limit, false, nil}}, []int{1}},
 		"little has been freed":           {[]madeUpScan{{limit, limit, true, nil}, {limit, limit, true, nil}}, nil},
+		"two share their memory":          {[]madeUpScan{{limit, 3 * limit, true, nil}, {limit, 3 * limit, true, nil}, {1, 2 * limit, true, nil}}, []int{2}},
 		"one holds nothing":               {[]madeUpScan{{2 * limit, 3 * limit, true, nil}, {0, 2 * limit, true, nil}}, nil},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -36,7 +40,7 @@ func TestBugStalledScansKeepFlushedMemtables(t *testing.T) {
 			var watched []*longScan
 			for i := range c.scans {
 				c.scans[i].evicted = make(chan struct{})
-				watched = append(watched, scans.watch(&longScan{&c.scans[i], &c.scans[i]}))
+				watched = append(watched, scans.watch(&longScan{&c.scans[i], &c.scans[i], "tablet"}))
 			}
 			time.Sleep(sweepScansEvery * 3 / 2)
 			var evicted []int

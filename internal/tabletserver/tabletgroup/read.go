@@ -196,10 +196,10 @@ func (s *Snapshot) Scan(ctx context.Context, set keys.Set, o tablet.ScanOptions)
 // LastScanBegun is that of tablet.View.
 func (s *Snapshot) LastScanBegun() { s.view.LastScanBegun() }
 
-// OutdatedMemory is that of tablet.View. It also returns what all the group's memtables have freed since the snapshot
-// was taken, which is about the most that it and all later ones can hold together.
-func (s *Snapshot) OutdatedMemory() (bytes, freedSince int64) {
-	return s.view.OutdatedMemory(), s.group.Env.Memtables.Freed() - s.freedBefore
+// OutdatedMemory is that of tablet.View. It also returns what all the group's memtables had freed when the snapshot was
+// taken, and have now. The difference is about the most that it and all later snapshots can hold together.
+func (s *Snapshot) OutdatedMemory() (bytes, freedBefore, freedNow int64) {
+	return s.view.OutdatedMemory(), s.freedBefore, s.group.Env.Memtables.Freed()
 }
 
 // LateBufferedRows is that of tablet.View.
