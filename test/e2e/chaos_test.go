@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/storage/s3/s3test"
 )
 
@@ -25,7 +26,9 @@ func TestChaos(t *testing.T) {
 		{"old disks", "4", "3", "rollback,reshape"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			t.Parallel()
+			if !testkit.Racing() { // There one cluster takes three cores, and CI gives a test eight.
+				t.Parallel()
+			}
 			chaos(t, c.faults, "--seed", c.seed, "--masters", c.masters, "--seconds", "30")
 		})
 	}

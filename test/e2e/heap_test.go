@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"testing"
@@ -110,7 +109,7 @@ type heapRig struct {
 }
 
 func newHeapRig(t *testing.T, tablets int, cacheBytes int64) *heapRig {
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if testkit.Racing() {
 		t.Skip("the race detector makes these writes too slow")
 	}
 	args := []string{"--pprof", "--buffer-bytes=96MiB", fmt.Sprint("--cache-bytes=", cacheBytes)}

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
@@ -154,7 +153,7 @@ func bigtableRound(ctx context.Context, client bigtablepb.BigtableClient, i int)
 
 func TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers(t *testing.T) {
 	testkit.OwnCores(t)
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if testkit.Racing() {
 		t.Skip("the race detector multiplies memory")
 	}
 	cluster, err := local.Start(t.Context(), local.Options{

@@ -65,11 +65,15 @@ var program = sync.OnceValues(func() (string, error) {
 	if programDir, err = os.MkdirTemp("", "tern-program-"); err != nil {
 		return "", err
 	}
-	info, _ := debug.ReadBuildInfo()
-	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	path := filepath.Join(programDir, "tern")
-	return path, run(root, "go", "build", fmt.Sprint("-race=", race), "-o", path, "./cmd/tern")
+	return path, run(root, "go", "build", fmt.Sprint("-race=", Racing()), "-o", path, "./cmd/tern")
 })
+
+// Racing reports whether this test, and so its Program, has the race detector.
+func Racing() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
 
 // EarlierProgram returns the path of the tern of a commit. It skips the test if this copy of the repository has no such history.
 func EarlierProgram(t testing.TB, commit string) string {
