@@ -22,3 +22,11 @@ The same, with the same limit of 8,192 bytes. Twelve runs gave 8,016 to 8,122. U
 ## Cost
 
 None.
+
+## The rest
+
+It failed again in CI, at 23,704 bytes, and in 4 runs of 70 in a review of the design. The catalog's memtable was packed between the two readings, which freed 9 MB. Other work could also make it pass wrongly: one run gave 6,429.
+
+The test is now in the simulation. It takes both readings at one instant of the fake clock, with every goroutine at rest. The limits are the same, and hold under the race detector too.
+
+100 seeds gave 7,841 or 7,842 bytes, and 81 seeds under the detector 7,839 to 7,851. With 512 bytes planted in each tablet it failed at 8,418, and it also failed with a goroutine planted for each.
