@@ -43,6 +43,9 @@ The runner was also read for other causes of failures by chance. None of these h
 
 Two tests of etcd's quota still build a program of their own, within their set of cores.
 
+The first whole run, of 78dfd7d3, shared the machine with other work, at a load of 200 to 300. Its builds ended after 13:45. It was stopped after 32 minutes, with 59% of the real-clock work begun, and next to no simulation finished.
+Real-clock tests took 1.3 times their recorded seconds, and 1.25 times their CPU seconds. So on a quiet machine we expect 30 to 35 minutes. That has not been measured.
+
 ## Wrong guesses
 
 That the recorded costs say how long a run takes. They come to three quarters of the last whole run, and the difference was not traced.
