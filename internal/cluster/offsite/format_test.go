@@ -142,6 +142,7 @@ func TestBugAChunkIsUnpackedInSquareTime(t *testing.T) {
 
 // A cluster has under 250,000 tables, and their offsets have only so much room.
 func TestTheLargestPointIsReadBack(t *testing.T) {
+	testkit.Slow(t)
 	const tables, partitions = 250_000, 1000
 	point := &Point{Tables: make([]schema.Table, tables)}
 	position := schema.Position{Partition: math.MaxInt32, Next: math.MaxInt64, Epoch: math.MaxInt32}

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/terntables/tern/internal/base/testkit"
 )
 
 // B1211. Tables, backups, their offsets and those of replicas can take that much together.
 func TestBugLargeSavedRecordsAreCalledDamaged(t *testing.T) {
+	testkit.Slow(t)
 	const formerLimit = 256 << 20
 	value := strings.Repeat("x", 1<<20)
 	saved := savedRecords{Format: savedFormat, Values: map[string]string{}}
