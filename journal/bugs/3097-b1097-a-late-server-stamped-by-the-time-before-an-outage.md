@@ -21,7 +21,7 @@ A server that has only a record from before the outage has no tablet yet, and th
 
 `clock.TestBugAServerThatHearsLateStampsByTheTimeBeforeAnOutage`, with a record that is a second late and an hour late.
 
-`sim.TestAnOutageExpiresNoCellThatWasStampedAfterIt` demanded a put while no leader could tell the servers of the outage, and that put was a day old. It now demands that the put waits, and succeeds once the fault has ended. The run on 70 servers was not repeated.
+`sim.TestAnOutageExpiresNoCellThatWasStampedAfterIt` demanded a put while no leader could tell the servers of the outage, and that put was a day old. It now demands that the put waits and leaves no cell. Further cases keep its old subject: the leader ends the wait before NTP sets the clocks, a cell is stamped a day old, and it must outlive the move. A second reader found that the first rewrite had lost those. The run on 70 servers was not repeated.
 
 ## Cost
 

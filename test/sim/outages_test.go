@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -213,7 +214,8 @@ func TestTheLeapsOfVersion2KeepTheirCells(t *testing.T) {
 	})
 }
 
-// B1097. The clocks and NTP are right. But the servers' wait for NTP runs out long before a leader has told them of the outage.
+// B1097. The clocks and NTP are right, and no leader tells the servers of the outage. If the leader ended the wait
+// while the clocks still had the time before the outage, the servers stamp a cell by that. If it has not ended it, they stamp none.
 func TestAnOutageExpiresNoCellThatWasStampedAfterIt(t *testing.T) {
 	for name, untold := range map[string]func(*stage) (end func()){
 		"no master leads": (*stage).killMasters,
@@ -223,28 +225,53 @@ func TestAnOutageExpiresNoCellThatWasStampedAfterIt(t *testing.T) {
 			return func() { publications(); time.Sleep(10 * time.Second); polls() }
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			onClocks(t, calm(), func(v *versions) {
-				table := v.createAging(tern.Rule{MaxAge: time.Hour})
-				time.Sleep(3 * time.Second)
-				restore, showNTP := v.blackout(nil), delayNTP(v.nodes()...)
-				skew(day, v.nodes()...)
-				restore()
-				v.eventually(serviceLimit, func(ctx context.Context) error { return table.Delete(ctx, []byte("a")) })
-				record, err := v.registry.Watermark(v.within(serviceLimit))
-				v.must(err)
-				time.Sleep(time.Duration(record.WaitUntil-record.Run)*time.Microsecond - 4*time.Second)
-				end := untold(&stage{trial: v.trial})
-				showNTP()
-				if err := table.Apply(v.within(20*time.Second), []byte("early"), tern.Put("f", nil, tern.ServerTime, []byte("v"))); err == nil {
-					t.Error("a put was stamped by the time before the outage")
-				}
-				end()
-				v.awaitPut(table, "a")
-				time.Sleep(20 * time.Second)
-				v.requireValues(table, "a", "v")
+		for when, ended := range map[string]bool{"during the wait": false, "after the wait": true} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				onClocks(t, calm(), func(v *versions) { stampUntoldOfAnOutage(v, untold, ended) })
 			})
-		})
+		}
+	}
+}
+
+func stampUntoldOfAnOutage(v *versions, untold func(*stage) (end func()), waitEnded bool) {
+	table := v.createAging(tern.Rule{MaxAge: time.Hour})
+	time.Sleep(3 * time.Second)
+	restore, showNTP := v.blackout(nil), delayNTP(v.nodes()...)
+	setClocks := sync.OnceFunc(func() { skew(day, v.nodes()...) })
+	if !waitEnded {
+		setClocks()
+	}
+	restore()
+	v.eventually(serviceLimit, func(ctx context.Context) error { return table.Delete(ctx, []byte("a")) })
+	record, err := v.registry.Watermark(v.within(serviceLimit))
+	v.must(err)
+	time.Sleep(time.Duration(record.WaitUntil-record.Run)*time.Microsecond - 4*time.Second)
+	if waitEnded {
+		v.awaitPut(table, "b")
+	}
+	end := untold(&stage{trial: v.trial})
+	setClocks()
+	showNTP()
+	if waitEnded {
+		v.awaitPut(table, "a")
+		end()
+	} else {
+		err := table.Put(v.within(20*time.Second), []byte("early"), "f", nil, []byte("v"))
+		if !strings.Contains(fmt.Sprint(err), "the clocks have not been read") {
+			v.t.Errorf("a put that had to wait for the clocks gave %v", err)
+		}
+		end()
+		v.awaitPut(table, "a")
+	}
+	time.Sleep(time.Minute) // The time has moved by then.
+	v.requireValues(table, "a", "v")
+	v.requireValues(table, "early")
+
+	now, err := v.admin.Time(v.within(serviceLimit))
+	v.must(err)
+	for c, err := range table.ScanCells(v.within(serviceLimit), tern.Prefix([]byte("a"))) {
+		v.must(err)
+		testkit.Equal(v.t, "the cell is stamped by the time before the outage", now.Time().Sub(c.Timestamp.Time()) > day/2, waitEnded)
 	}
 }
 
