@@ -54,20 +54,18 @@ func TestALeaderFallsSilentOnlyIfTheOthersCouldGoOn(t *testing.T) {
 	}
 }
 
-// losing discards a stream from the first read after lose is set.
+// losing turns a stream of entries into its own keep-alives, once lose is set. So etcd does not replace it, nor send the entries another way.
 type losing struct {
 	io.ReadCloser
 	lose *atomic.Bool
 }
 
 func (l losing) Read(p []byte) (int, error) {
-	for {
-		if n, err := l.ReadCloser.Read(p); !l.lose.Load() {
-			return n, err
-		} else if err != nil {
-			return 0, err
-		}
+	n, err := l.ReadCloser.Read(p)
+	if n > 0 && l.lose.Load() {
+		p[0], n = 0, 1
 	}
+	return n, err
 }
 
 // B1128. The leader's streams of entries stand still, and its heartbeats arrive.
