@@ -17,6 +17,7 @@ The writer judges the way to an owner by its shares too. Once most have been too
 ## Test
 
 `sim.TestBugSlowLogsStarveRelayedWrites`. With a deadline of 10 s, 333 of 360 batches failed, and now none does. With one of 2 s none fails after the first 8 s.
+On real processes, with 0.6 s for each round trip to the storage nodes, all 880 batches succeed. After the first 5 s the longest takes 1.8 s.
 
 ## Cost
 

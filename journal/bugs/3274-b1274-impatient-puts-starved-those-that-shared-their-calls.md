@@ -27,6 +27,7 @@ Not built: to keep the clock sample, which is dropped so that a silent server ge
 Its first form had 200 ms. There the longest put went from 3.6 s to 0.6 s beside deadlines, and from 2.5 s to about 1 s beside cancellations, but to over 1.5 s with 6 seeds of 91.
 The likely reason is that a cancellation still voids the whole attempt if it arrives first, and the others are then sent again.
 `sim.TestAPutThatIsGivenUpIsLeftOutOfItsSharedCall` checks that the puts which have left are not applied.
+On real processes the longest put takes 1.1 s in the first 5 s, and about 0.5 s from then on.
 
 ## Cost
 

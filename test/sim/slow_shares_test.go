@@ -13,6 +13,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/sim/world"
@@ -152,6 +153,29 @@ func TestBugASlowRelayStallsItsGroup(t *testing.T) {
 					t.Errorf("the writer turned to the owners: %v", calls)
 				}
 				st.requireRelayed()
+			})
+		})
+	}
+}
+
+// B1273. The writer's link is a little over half full, and stands still for a second.
+func TestBugCopiesOfSharesKeepALinkFull(t *testing.T) {
+	for kind, timestamp := range map[string]tern.Timestamp{"direct": tern.ServerTime, "relayed": 1000} {
+		t.Run(kind, func(t *testing.T) {
+			onLargeStage(t, func(st *largeStage) {
+				const interval, bytes = 100 * time.Millisecond, 1000
+				st.settleWriter()
+				st.must(st.batchOf("first", timestamp, 1)(st.within(serviceLimit), 0))
+				defer st.host.LimitSending(len(st.servers) * bytes * int(time.Second/interval) * 2)()
+				time.AfterFunc(time.Second, func() { time.AfterFunc(time.Second, st.Cut(hostsOf(st.servers...), []*world.Host{st.host})) })
+				results := st.steadily(interval, 15*time.Second, 10*time.Second, st.batchOf("", timestamp, bytes))
+				complain := t.Errorf
+				if kind == "relayed" {
+					complain = testkit.KnownBug(t, 1273)
+				}
+				if failed := slices.DeleteFunc(results, func(r result) bool { return r.err == nil }); len(failed) > 0 {
+					complain("%d batches failed, the last at %v", len(failed), failed[len(failed)-1].at)
+				}
 			})
 		})
 	}

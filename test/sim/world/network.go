@@ -242,6 +242,10 @@ func (c *conn) reachable() bool {
 func (c *conn) send(data []byte, fate Fate) {
 	from, to := c.process.host, c.peer.process.host
 	delay := from.distance + from.world.delay(fate, from.slowNet+to.slowNet)
+	if from.perByte > 0 {
+		queued := max(time.Until(from.sendsTo), 0) + time.Duration(len(data))*from.perByte
+		from.sendsTo, delay = time.Now().Add(queued), delay+queued
+	}
 	if from.narrow > 0 && len(data) > 1500 {
 		delay += 24 * time.Hour
 	}

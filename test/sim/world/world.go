@@ -200,6 +200,9 @@ type Host struct {
 	slowNet, slowDisk, watchLags time.Duration
 	skew                         time.Duration
 	noNTP                        bool
+
+	perByte time.Duration // A sum too.
+	sendsTo time.Time     // When its link will have sent all that it has been given.
 }
 
 // NewHost adds a machine with an empty disk.
@@ -226,6 +229,11 @@ func (h *Host) SlowNetwork(d time.Duration) (undo func()) { return raise(h.world
 
 // DelaySending makes all that the host sends arrive d late, its part of a handshake too.
 func (h *Host) DelaySending(d time.Duration) (undo func()) { return raise(h.world, &h.distance, d) }
+
+// LimitSending has all the host's connections share a link of so many bytes a second, which sends in order and drops nothing.
+func (h *Host) LimitSending(rate int) (undo func()) {
+	return raise(h.world, &h.perByte, time.Second/time.Duration(rate))
+}
 
 // LoseLargePackets holds up each message of over 1,500 bytes from the host for a day, and so all that follows on its connection.
 func (h *Host) LoseLargePackets() (undo func()) { return raise(h.world, &h.narrow, 1) }

@@ -1,0 +1,39 @@
+# B1273: Copies of shares keep a link full
+
+This is still open. On real processes the outage now ends by itself, but many batches fail first.
+
+## How it showed
+
+An independent test of the core had one client fill two thirds of a link of 10 Mbit/s with relayed batches, whose deadline was 10 s. The link dropped everything for one second.
+For as long as the load lasted, only 1 to 20% of the batches were acknowledged. With nine servers, and so without relays, all were. Nothing was lost or wrong.
+
+## Cause
+
+A call to a relay has 400 ms and its shares have 500, however slow the link is. A backlog is sent as 16 calls of 128 KiB at once, and each takes longer than that only to leave.
+The writer takes the relay for silent and sends all the rows again through the next, outside any window. Each relay also has a window of its own, which starts at 16. The shares come too late, and go again under new names.
+
+## Fix
+
+Only in part. A writer whose shares stay too slow goes direct after 5 s ([1750](../1750-a-way-is-judged-by-its-shares.md)). But it then has the backlog of those seconds, and the copies that are still on their way.
+These are single runs of 1,000 batches on real processes, on a crowded machine:
+
+| | failed | calm again after |
+| --- | --- | --- |
+| before, as the test reported it | 80 to 99% after the cut | never |
+| direct after 5 s and a little for each connection, which grew in the fault | 413 | 30 s |
+| **direct after the patience that the spell began with** | 403 | 30 s |
+| direct after about 1.5 s, and for 20 s | 148 | 20 s |
+| no relays | 0, and the longest took 4.9 s | 10 s |
+
+The fourth was not kept. It does not cure the bug, and writers would connect to all owners after any stall of that length.
+
+Left to try: one bound on the bytes that a client has on their way to all relays, copies included, which shrinks when a share is too slow. And a share whose terms have ended needs only a question, not its rows again.
+
+## Test
+
+`sim.TestBugCopiesOfSharesKeepALinkFull`, as an expected failure: 87 to 125 of 150 relayed batches fail, and no direct one.
+Its link has a queue without end and never drops what a closed connection has sent. That is harsher than the real one: a slightly fuller load had not cleared there after 45 s.
+
+## Cost
+
+See [B1271](3271-b1271-slow-logs-starved-relayed-writes.md).
