@@ -65,8 +65,9 @@ func (c *crowd) pause(most time.Duration) bool {
 }
 
 func nativeCall(method string, request any) []byte {
+	const version, call = 8, 1 // With an earlier version, TestAttacksByAClientGetErrorsAndHarmNobodyElse fails.
 	payload := slices.Concat(make([]byte, 8), []byte{byte(len(method))}, []byte(method), codec.Marshal(request))
-	head := bytesof.LittleEndian.AppendUint32([]byte{7, 1}, uint32(len(payload)))
+	head := bytesof.LittleEndian.AppendUint32([]byte{version, call}, uint32(len(payload)))
 	sum := crc32.Checksum(slices.Concat(head, payload), crc32.MakeTable(crc32.Castagnoli))
 	return slices.Concat(bytesof.LittleEndian.AppendUint32(head, sum), payload)
 }
