@@ -33,4 +33,5 @@ What is left: with no checksum, a broker that is rolled back with its memory, an
 
 - That an epoch which has ended gives the true cut. After a copy and two restarts, the reused epoch has ended too, and its end lies past new messages. Hence the condition on the group's offset.
 - That one check after a new connection is enough. franz-go may hand over buffered records of the old log, and dial for the next fetch in the same moment. So the count of connections is read before the poll, and the next poll checks again.
+- That a probe fails only if its broker is away, and that any broker knows the leader (B1200 to B1202).
 - That the bridge could commit its start to Kafka at once. That erased the evidence for the next start, so it now commits only a proven one.

@@ -35,6 +35,17 @@ MQTT's messages have no identity, so a recorded one is compared with the table, 
 - A write of unknown outcome is sent again (B1103). No record helps, since nobody knows whether it was applied.
 - If another client uses up the same token, rounds shrink to 8 messages, and the bridge gets a smaller share than it did.
 
+### What it costs
+
+`BenchmarkKafkaBacklog` with 600,000 readings, twice in turn on six cores of a crowded machine, with 12 partitions and with one:
+
+| | readings a second | CPU µs each |
+| --- | --- | --- |
+| overlapping rounds | 212,000 to 251,000 | 9.1 to 9.5 |
+| one round | 169,000 to 215,000 | 9.3 to 10.3 |
+
+MQTT was not measured.
+
 ## Removed tests
 
 `sim.TestABridgeKeepsGoingPastAServerThatItCannotReach` demanded the overlap. `sim.TestBugABridgeThatStopsAmidARoundHasWrittenNoLaterOneAndRepeatsNothing` demands the opposite.
@@ -44,5 +55,6 @@ MQTT's messages have no identity, so a recorded one is compared with the table, 
 
 - That finishing the round before each orderly event was enough. An independent test of the bridges restarted Kafka, and 51,362 of 108,506 dropped rows came back: the offsets need the fence, and the fence needs Kafka.
 - That a record which is true needs no guard. One that lands after a successor has rewritten a draft would make a third bridge pass over the correction.
+- That a set would do for MQTT's record. A message can be published twice (B1199).
 - That a cut between a client and a server stalls a round for as long as a test likes. After 2 s the client finds a tunnel.
 - The first simulation of an absent broker hung. Questions to the broker queued on a mutex, which stops the fake clock.

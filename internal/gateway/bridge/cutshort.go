@@ -6,6 +6,7 @@ package bridge
 import (
 	"context"
 	"encoding/binary"
+	"maps"
 	"net/url"
 	"time"
 
@@ -16,8 +17,10 @@ import (
 
 // cutShort is the messages that were written in a round which was not acknowledged. Only rounds use it.
 type cutShort struct {
-	// hasCome has the footprints of those that are not yet settled, with no packet IDs, and whether they have come again.
-	hasCome map[uint64]bool
+	// Both count by footprint, with no packet ID, since a message may have been published twice.
+	toCome, unsettled map[uint64]int
+	// rewritten has the keys for which a message that is not among them has come. Their later messages are written too, so that the last stays last.
+	rewritten map[string]bool
 	// The broker sends them first. So the record is deleted once so many more messages have been settled, if not before.
 	within   int
 	isStored bool
@@ -61,23 +64,37 @@ func (s *Session) recallCutShort(ctx context.Context, r round, resumes bool) err
 		if err != nil {
 			return err
 		}
-		*c = cutShort{hasCome: map[uint64]bool{}, within: 2 * largestRound, isStored: len(row.Cells) > 0}
+		*c = cutShort{toCome: map[uint64]int{}, rewritten: map[string]bool{}, within: 2 * largestRound, isStored: len(row.Cells) > 0}
 		for _, cell := range row.Cells {
 			for value := cell.Value; len(value) >= 8; value = value[8:] {
-				c.hasCome[binary.BigEndian.Uint64(value)] = false
+				c.toCome[binary.BigEndian.Uint64(value)]++
 			}
 		}
-	}
-	if len(c.hasCome) == 0 {
-		return nil
+		c.unsettled = maps.Clone(c.toCome)
 	}
 	for slot := range r.slots {
-		footprint := slot.message().footprint() &^ packetIDBits
-		if hasCome, has := c.hasCome[footprint]; has && !hasCome && !slot.message().Tenure.HasEnded() {
-			c.hasCome[footprint], slot.done[slot.index] = true, true
+		if len(c.toCome) == 0 {
+			break
+		}
+		switch key := slot.row().Key; {
+		case slot.done[slot.index] || key == nil || slot.message().Tenure.HasEnded():
+		case takeOne(c.toCome, slot) && !c.rewritten[string(key)]:
+			slot.done[slot.index] = true
+		default:
+			c.rewritten[string(key)] = true
 		}
 	}
 	return nil
+}
+
+// takeOne reports whether there was one of a message to take.
+func takeOne(counts map[uint64]int, s slot) bool {
+	footprint := s.message().footprint() &^ packetIDBits
+	count := counts[footprint]
+	if counts[footprint]--; count <= 1 {
+		delete(counts, footprint)
+	}
+	return count > 0
 }
 
 // settleCutShort adds the record's deletion, if a round leaves no need for it.
@@ -91,11 +108,11 @@ func (s *Session) settleCutShort(r round, changes *tern.Batch) {
 			c.isStored = false
 			return
 		}
-		if c.within--; slot.done[slot.index] {
-			delete(c.hasCome, slot.message().footprint()&^packetIDBits)
+		if c.within--; len(c.unsettled) > 0 {
+			takeOne(c.unsettled, slot)
 		}
 	}
-	if len(c.hasCome) == 0 || c.within <= 0 {
+	if len(c.unsettled) == 0 || c.within <= 0 {
 		*c = cutShort{}
 		changes.Add(s.cutShortKey(), tern.DeleteRow())
 	}

@@ -51,3 +51,29 @@ func TestBugAStampThatComesAgainOnItsConnectionShowsNoOldQueue(t *testing.T) {
 		}
 	}
 }
+
+// B1199. The record has the letters' messages. To write one of them alone would undo a later one of its key.
+func TestBugARecordedRoundKeepsTheOrderOfAMessageThatComesTwice(t *testing.T) {
+	for _, c := range []struct{ recorded, sent, old string }{{"aab", "aaba", "aab"}, {"ab", "aab", "a"}, {"b", "ab", ""}} {
+		// All have one key, and differ in their values.
+		oneKey := func(values string) round {
+			r := roundOf(t, new(Bridge), values, nil)
+			for s := range r.slots {
+				s.row().Key = []byte("k")
+			}
+			return r
+		}
+		s, sent, old := new(Session), oneKey(c.sent), ""
+		s.trail.cutShort = cutShort{toCome: map[uint64]int{}, rewritten: map[string]bool{}}
+		for slot := range oneKey(c.recorded).slots {
+			s.trail.cutShort.toCome[slot.message().footprint()]++
+		}
+		testkit.Check(t, s.recallCutShort(t.Context(), sent, false))
+		for slot := range sent.slots {
+			if slot.done[slot.index] {
+				old += c.sent[slot.index : slot.index+1]
+			}
+		}
+		testkit.Equal(t, "those of "+c.sent+" that are not written, after "+c.recorded, old, c.old)
+	}
+}

@@ -169,8 +169,12 @@ func isLasting(err error) bool {
 		}
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	// The client has no type for an answer of over maxAnswerBytes.
-	return untrusted || errors.Is(err, kgo.ErrMaxDecompress) || err != nil && strings.Contains(err.Error(), "invalid large response size")
+	return untrusted || errors.Is(err, kgo.ErrMaxDecompress) || isTooLarge(err)
+}
+
+// isTooLarge reports whether an answer had over maxAnswerBytes. The client has no type for that.
+func isTooLarge(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "invalid large response size")
 }
 
 // Receive implements [bridge.Source].

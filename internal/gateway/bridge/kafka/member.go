@@ -33,7 +33,8 @@ type member struct {
 	large *kgo.ErrDecompressTooLarge // The batch at which the bridge must exit. Only receive uses it.
 
 	hasLooked       atomic.Bool         // For rivals.
-	dials           atomic.Int64        // Of client. A broker that is put back has lost its connections.
+	dials           atomic.Int64        // Of client, to the brokers in disconnected. One that is put back has lost its connections.
+	disconnected    sync.Map            // Has brokers' IDs as keys.
 	received, acked atomic.Int64        // Batches.
 	committing      *semaphore.Weighted // Keeps the commits in order.
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -147,7 +148,7 @@ func (m *member) claimAll(stored schema.Offsets, fetched *kmsg.OffsetFetchRespon
 			m.topicIDs[topic.Topic] = topicID{}
 		}
 		for _, p := range topic.Partitions {
-			t := &tenure{memberID: memberID, feed: m.feedOf(topic.Topic)}
+			t := &tenure{memberID: memberID, feed: m.feedOf(topic.Topic), checkedAt: m.dials.Load()}
 			t.feed.Loss, t.feed.Trusting = stored.Loss, m.TrustOffsets
 			t.committed = groupOffset{schema.Position{Partition: p.Partition, Next: p.Offset, Epoch: p.LeaderEpoch}, *cmp.Or(p.Metadata, new(""))}
 			c, err := starter.claimOf(t.feed, t.committed)
@@ -164,9 +165,9 @@ func (m *member) claimAll(stored schema.Offsets, fetched *kmsg.OffsetFetchRespon
 
 // proveAll holds the claims against Kafka's logs. A partition whose leader does not answer stays unproven, and holds up no other for long.
 func (m *member) proveAll(ctx context.Context, taken map[partition]*tenure, claims map[partition]claim) error {
-	left := maps.Clone(claims)
+	left, prober := maps.Clone(claims), m.prober
 	for pause, began := new(backoff.Backoff), time.Now(); ; {
-		failures := askLeaders(ctx, m.prober, left, func(ctx context.Context, p partition, c claim, log partitionLog) error {
+		failures := askLeaders(ctx, prober, left, func(ctx context.Context, p partition, c claim, log partitionLog) error {
 			at, start, err := c.prove(ctx, log)
 			switch {
 			case err != nil:
@@ -180,13 +181,18 @@ func (m *member) proveAll(ctx context.Context, taken map[partition]*tenure, clai
 			taken[p].next, taken[p].isUnproven = at, false
 			return nil
 		})
-		for _, err := range failures {
-			if errors.Is(err, errUnproven) {
-				return err
-			}
-		}
 		maps.DeleteFunc(left, func(p partition, _ claim) bool { return failures[p] == nil })
-		if len(left) == 0 || time.Since(began) > lagEvery || pause.Wait(ctx) != nil {
+		why := slices.Collect(maps.Values(failures))
+		if doubt := slices.IndexFunc(why, func(err error) bool { return errors.Is(err, errUnproven) }); doubt >= 0 && prober.asksAll {
+			return why[doubt]
+		} else if doubt >= 0 {
+			prober.asksAll = true
+			continue
+		}
+		if len(left) == 0 || ctx.Err() != nil {
+			return ctx.Err()
+		} else if time.Since(began) > lagEvery || pause.Wait(ctx) != nil {
+			m.Log.Warn("the offsets of some partitions cannot be checked yet, so those wait", "partitions", len(left), "err", why[0])
 			return ctx.Err()
 		}
 	}

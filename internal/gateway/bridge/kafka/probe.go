@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ const (
 type prober struct {
 	client   *kgo.Client
 	inflater *inflater
+	// asksAll has each broker asked for the leaders, since one that is cut off from its controller still names the old ones.
+	asksAll bool
 }
 
 // askLeaders calls ask for each partition that has a leader, and returns the failures.
@@ -66,16 +69,35 @@ func (p prober) leadersOf(ctx context.Context, partitions []partition) (map[part
 	if err != nil {
 		return nil, err
 	}
+	topics := answer.Topics
+	if p.asksAll {
+		ctx, cancel := context.WithTimeout(ctx, lagEvery)
+		defer cancel()
+		said := parallel.Map(max(1, len(answer.Brokers)), answer.Brokers, func(b kmsg.MetadataResponseBroker) []kmsg.MetadataResponseTopic {
+			own := *request // A request keeps the version in which it is sent.
+			if answer, err := own.RequestWith(ctx, p.client.Broker(int(b.NodeID))); err == nil {
+				return answer.Topics
+			}
+			return nil
+		})
+		topics = append(topics, slices.Concat(said...)...)
+	}
+	return p.latestLeaders(topics), nil
+}
+
+// latestLeaders takes what some brokers have said. A partition whose latest epoch has no leader is left out.
+func (p prober) latestLeaders(topics []kmsg.MetadataResponseTopic) map[partition]*leader {
 	leaders, silent := map[partition]*leader{}, new(sync.Map)
-	for _, topic := range answer.Topics {
+	for _, topic := range topics {
 		for _, part := range topic.Partitions {
-			if topic.Topic != nil && part.Leader >= 0 {
-				at := partition{*topic.Topic, part.Partition}
+			at := partition{*cmp.Or(topic.Topic, new("")), part.Partition}
+			if known := leaders[at]; known == nil || part.LeaderEpoch > known.epoch {
 				leaders[at] = &leader{prober: p, partition: at, topicID: topic.TopicID, broker: part.Leader, epoch: part.LeaderEpoch, silent: silent}
 			}
 		}
 	}
-	return leaders, nil
+	maps.DeleteFunc(leaders, func(_ partition, l *leader) bool { return l.broker < 0 })
+	return leaders
 }
 
 // leader implements partitionLog.
@@ -94,7 +116,7 @@ func (l *leader) request(ctx context.Context, request kmsg.Request) (kmsg.Respon
 		return nil, err.(error)
 	}
 	answer, err := l.client.Broker(int(l.broker)).Request(ctx, request)
-	if err != nil {
+	if err != nil && !isTooLarge(err) {
 		l.silent.Store(l.broker, err)
 	}
 	return answer, err
@@ -134,7 +156,12 @@ func (l *leader) positionAt(ctx context.Context, next int64) (schema.Position, e
 	request.MinBytes, request.MaxWaitMillis, request.SessionEpoch = 1, int32(fetchWait.Milliseconds()), -1
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: l.topic, TopicID: l.topicID, Partitions: []kmsg.FetchRequestTopicPartition{part}}}
 	answer, err := l.request(ctx, request)
-	if err != nil {
+	for err == nil && isThrottled(answer.(*kmsg.FetchResponse)) { // The client waits for as long as the broker says.
+		answer, err = l.request(ctx, request)
+	}
+	if isTooLarge(err) { // An operator may have skipped that message.
+		return lacking, nil
+	} else if err != nil {
 		return lacking, err
 	}
 	topics := answer.(*kmsg.FetchResponse).Topics
@@ -151,6 +178,11 @@ func (l *leader) positionAt(ctx context.Context, next int64) (schema.Position, e
 		return positionAfter(read.Records[0]), nil
 	}
 	return lacking, nil
+}
+
+// isThrottled reports whether a quota has emptied an answer.
+func isThrottled(answer *kmsg.FetchResponse) bool {
+	return answer.ThrottleMillis > 0 && len(answer.Topics) == 0
 }
 
 func (l *leader) endOf(ctx context.Context, epoch int32) (end int64, isOver bool, _ error) {

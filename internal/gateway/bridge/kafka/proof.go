@@ -102,8 +102,20 @@ func (c claim) wentBack(sign string) error {
 		errUnproven, c.topic, c.at.Partition, c.at.Next, sign)
 }
 
-// OnBrokerConnect implements [kgo.HookBrokerConnect].
-func (m *member) OnBrokerConnect(kgo.BrokerMetadata, time.Duration, net.Conn, error) { m.dials.Add(1) }
+// OnBrokerConnect implements [kgo.HookBrokerConnect]. The first connections to a broker do not count, so a start is not proven twice.
+func (m *member) OnBrokerConnect(broker kgo.BrokerMetadata, _ time.Duration, _ net.Conn, err error) {
+	if err != nil {
+		m.OnBrokerDisconnect(broker, nil)
+	}
+	if _, isAgain := m.disconnected.Load(broker.NodeID); isAgain {
+		m.dials.Add(1)
+	}
+}
+
+// OnBrokerDisconnect implements [kgo.HookBrokerDisconnect].
+func (m *member) OnBrokerDisconnect(broker kgo.BrokerMetadata, _ net.Conn) {
+	m.disconnected.Store(broker.NodeID, nil)
+}
 
 // checkFetched retires the member unless what it has fetched follows what it has read. Its successor then proves where to begin.
 // dials is the count from before the poll. A fetch that follows these records may have been sent since, so they are checked next time.

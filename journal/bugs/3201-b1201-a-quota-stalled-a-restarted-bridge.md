@@ -1,0 +1,21 @@
+# B1201: under Kafka's quota a restarted bridge all but stood still
+
+## How it showed
+
+An independent check of the bridges' fixes found it before any release. At 200 KB/s it committed under 500 messages in two minutes, and about 9,900 before B1101's fix.
+
+## Cause
+
+Kafka answers a throttled fetch with no topics. The proof took that for a failure, and the bridge joined anew. It also checked each start a second time, since its first fetch dials a connection.
+
+## Fix
+
+A probe waits the throttle out. A connection counts only if its broker has lost one before. So a broker that is put back between a proof and the first fetch, and has dropped no connection yet, is not seen.
+
+## Test
+
+`kafka.TestBugAProbeWaitsOutAQuota`.
+
+## Cost
+
+A start still takes one batch of each partition out of the quota.
