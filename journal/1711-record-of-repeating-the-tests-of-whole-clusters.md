@@ -1,6 +1,6 @@
 # What was repeated of the tests of whole clusters
 
-This covers `test/clustertest`, `test/e2e` and `test/accidents`: 489 tests, of about 5,500 CPU seconds a round. We had five cores for 75 minutes, on a machine whose load was mostly 130 to 230.
+This covers `test/clustertest`, `test/e2e` and `test/accidents`: 489 tests, of about 5,500 CPU seconds a round. We had five cores for 100 minutes, on a machine whose load was mostly 130 to 230.
 So no run was on a quiet machine, and the aim of 100 quiet and 100 crowded runs of each test was not reached.
 
 ## With the real clock
@@ -21,15 +21,17 @@ Not repeated: most tests that take over 10 CPU seconds. Of the review's list tho
 
 | tests | seeds | seeds under the race detector | failed |
 | --- | --- | --- | --- |
-| Pushback | 1,000 | 81 | 0 |
-| The idle tablet | 100 | 81 | 0 |
+| Pushback | 1,000, and 300 in its final form | 100 | 0 |
+| The idle tablet | 100 | 100 | 0 |
 | The ten others of [1710](1710-tests-of-rates-and-pauses-get-the-fake-clock.md) | 100 each | 1 each | 0 |
 
 ## Failures
 
 - `TestThousandsThatNeverReadNeitherFillMemoryNorStarveOthers` failed 1 run of 4: neither honest client finished a round in its 12 s. It shared five cores with three other tests and a build.
   [336](336-why-the-siege-test-failed.md) found the same on a share of one core, since the 4,000 hostile connections come at a fixed rate. CI gives it eight cores of its own. It needs the kernel's sockets, and a longer wait would be a looser test, so it is unchanged (K75).
+  Later, alone on the five cores, it passed 3 runs of 3 with over 400 rounds for each client, and at most 1,234 of its 1,728 MiB.
 - In a whole run of CI, `TestChaos` failed under the race detector: [B1161](bugs/3161-b1161-four-raced-clusters-on-eight-cores.md).
+- In another, `TestAttacksByAClientGetErrorsAndHarmNobodyElse` failed, and not by chance. Its hand-made frames still had version 7 of the protocol, and so did those of the siege, which passed. With version 8 it passed 5 runs of 5.
 
 ## Close calls
 

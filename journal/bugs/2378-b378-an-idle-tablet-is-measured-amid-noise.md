@@ -29,4 +29,4 @@ It failed again in CI, at 23,704 bytes, and in 4 runs of 70 in a review of the d
 
 The test is now in the simulation. It takes both readings at one instant of the fake clock, with every goroutine at rest. The limits are the same, and hold under the race detector too.
 
-100 seeds gave 7,841 or 7,842 bytes, and 81 seeds under the detector 7,839 to 7,851. With 512 bytes planted in each tablet it failed at 8,418, and it also failed with a goroutine planted for each.
+100 seeds gave 7,841 or 7,842 bytes, and 100 seeds under the detector 7,839 to 7,851. With 512 bytes planted in each tablet it failed at 8,418, and it also failed with a goroutine planted for each.

@@ -22,7 +22,7 @@ A report is kept only if the server began it no earlier than the kept one. The s
 ## Test
 
 The test runs in the simulation, with every assertion. It still requires that merging catches up, but now after its last write, which so gets no help from that wait. Every 50 ms it also requires that the note and the count agree.
-It passed with 300 seeds, and before that last requirement with 1,000, and with 81 under the race detector. With the note again made from another moment than the count, it failed 2 seeds of 40, so a single run of CI will seldom catch that.
+It passed with 300 seeds, and before that last requirement with 1,000, and with 100 under the race detector. With the note again made from another moment than the count, it failed 2 seeds of 40, so a single run of CI will seldom catch that.
 With the wall removed it failed with one seed, and with another wrote on until it was stopped.
 
 `servermgr.TestBugAnOlderReportReplacesANewer` checks the order of reports.
