@@ -37,6 +37,10 @@ type sparse struct {
 	divisible bool          // It was opened for more than one.
 	rest      Span          // Of its last span.
 	unwanted  int           // Cells since the last that was wanted.
+	reached   bool          // It has come to its first column.
+	// missed counts the cells that scans have given before their first columns. Not every source can seek, and then that is what
+	// a new scan costs. So a run is divided only for a longer gap, and all the scans together pass a few times the row at most.
+	missed int
 }
 
 func (s *sparse) Next() (Span, error) {
@@ -49,7 +53,7 @@ func (s *sparse) Next() (Span, error) {
 		}
 		if n := len(s.wanted); n == 0 {
 			s.Close()
-		} else if s.divisible && s.unwanted > maxUnwantedCells {
+		} else if s.divisible && s.unwanted > maxUnwantedCells+s.missed {
 			s.runs = append(s.runs, s.wanted[n/2:])
 			if n > 1 {
 				s.runs = append(s.runs, s.wanted[:n/2])
@@ -73,7 +77,7 @@ func (s *sparse) beginRun() bool {
 	for i := range s.wanted[1:] {
 		hull = hull.Hull(&s.wanted[i+1])
 	}
-	s.current, s.divisible, s.rest, s.unwanted = s.scan(&hull), len(s.wanted) > 1, Span{}, 0
+	s.current, s.divisible, s.rest, s.unwanted, s.reached = s.scan(&hull), len(s.wanted) > 1, Span{}, 0, false
 	return true
 }
 
@@ -92,6 +96,7 @@ func (s *sparse) take() Span {
 		s.rest.Block.Cell(s.rest.From, &c)
 		w := &s.wanted[0]
 		early := c.Before(w.Columns.Start)
+		s.reached = s.reached || !early
 		switch {
 		case !early && (!c.Before(w.Columns.End) || c.Timestamp < w.From):
 			s.wanted = s.wanted[1:]
@@ -101,8 +106,11 @@ func (s *sparse) take() Span {
 		case found.From < found.To:
 			return found
 		default:
-			s.rest.From++
-			s.unwanted++
+			if s.rest.From++; s.reached {
+				s.unwanted++
+			} else {
+				s.missed++
+			}
 			found.From, found.To = s.rest.From, s.rest.From
 		}
 	}

@@ -110,3 +110,22 @@ func TestBugAFewColumnsOfAWideRowCostAllBetweenThem(t *testing.T) {
 	narrow.require(t, []cell.Bounds{column(0, 0, 9), column(50, 0, 9), column(99, 0, 9)}, 1)
 	testkit.Equal(t, "the scans of a narrow row", narrow.scans, 1)
 }
+
+// B1266.
+func TestBugScansThatCannotSeekPassARowOnlyAFewTimes(t *testing.T) {
+	const columns = 50_000
+	for _, step := range []int{1, 600} {
+		var wanted []cell.Bounds
+		for number := 1000; number < columns && len(wanted) < 200; number += step {
+			wanted = append(wanted, column(number, 0, cell.Forever))
+		}
+		r, found := newWideRow(columns, 1), 0
+		for _, err := range block.Cells(block.Sparse(wanted, 1, func(*cell.Bounds) block.Cursor { return &wideRowScan{r, r.cells} })) {
+			testkit.Check(t, err)
+			found++
+		}
+		if found != len(wanted) || r.given > 4*columns {
+			t.Errorf("%d of %d columns, %d apart, were found among %d cells", found, len(wanted), step, r.given)
+		}
+	}
+}
