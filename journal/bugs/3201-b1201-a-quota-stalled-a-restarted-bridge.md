@@ -7,10 +7,11 @@ An independent check of the bridges' fixes found it before any release. At 200 K
 ## Cause
 
 Kafka answers a throttled fetch with no topics. The proof took that for a failure, and the bridge joined anew. It also checked each start a second time, since its first fetch dials a connection.
+And each of the small first rounds waited about 20 s for its commit, which franz-go queues behind a throttled fetch.
 
 ## Fix
 
-A probe waits the throttle out. A connection counts only if its broker has lost one before. So a broker that is put back between a proof and the first fetch, and has dropped no connection yet, is not seen.
+A probe waits the throttle out, and commits go through the second client. A connection counts only if its broker has lost one before. So a broker that is put back between a proof and the first fetch, and has dropped no connection yet, is not seen.
 
 ## Test
 

@@ -261,7 +261,8 @@ func (m *member) commit(ctx context.Context, choose func(partition, *tenure) boo
 	if err != nil || len(sent) == 0 {
 		return err
 	}
-	answer, err := request.RequestWith(ctx, m.client)
+	// A client sends to a broker in turn. So the consumer's would hold this up for as long as a quota holds its next fetch.
+	answer, err := request.RequestWith(ctx, m.prober.client)
 	if err != nil {
 		return err
 	}
