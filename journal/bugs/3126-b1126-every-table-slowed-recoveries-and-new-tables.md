@@ -35,3 +35,5 @@ A search by ranges of the catalog's keys, with no list of tables, was the other 
 ## Cost
 
 The collector still makes a call for each table in a round, and a search still reads all definitions from etcd. So does an idle leader, three times a second, for the console and to look for unfinished changes; its mirror of them could serve there. 100,000 tables were not run.
+
+[A patch](../1740-a-mirror-of-the-tables.patch) has the leader follow the tables' records by a mirror. It was neither measured nor run on real processes, and so is not in the product.
