@@ -55,7 +55,7 @@ func (m *member) measureLag(ctx context.Context, last *lag) (*lag, error) {
 	if err := m.checkTopics(ctx, m.Topics); err != nil {
 		return nil, err
 	}
-	admin := kadm.NewClient(m.client)
+	admin := kadm.NewClient(m.prober.client)
 	starts, startsErr := admin.ListStartOffsets(ctx, m.Topics...)
 	committed, err := admin.FetchOffsets(ctx, m.Group)
 	if errors.Is(err, kerr.GroupIDNotFound) {

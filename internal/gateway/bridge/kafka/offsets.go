@@ -71,7 +71,7 @@ func (m *member) checkTopics(ctx context.Context, topics []string) error {
 	for _, topic := range topics {
 		request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: &topic})
 	}
-	answer, err := request.RequestWith(ctx, m.client)
+	answer, err := request.RequestWith(ctx, m.prober.client)
 	if err != nil {
 		return err
 	}

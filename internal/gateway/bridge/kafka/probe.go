@@ -24,7 +24,7 @@ const (
 	latestOffset, earliestOffset = -1, -2
 )
 
-// prober asks partitions' leaders about their logs. It has a client of its own, so that it does not queue behind the fetches that wait for messages.
+// prober asks partitions' leaders about their logs. Its client does not queue behind the consumer's fetches, so commits and measurements use that too.
 type prober struct {
 	client   *kgo.Client
 	inflater *inflater
