@@ -11,8 +11,10 @@ Each part was tested on separate processes of the unchanged program, by somebody
 | Fixes of time, status, splits and replicas | 5c1388a0 | 5 | 3 | 7 power cuts; 57 tables that were compacted and split through faults; 19 promotions. |
 | Fixes of formats, the engine, imports and the gateway | 7a8427c0 | 6 | 2 | Wide rows and changes of rules against models, also across an upgrade. |
 | Fixes of the bridges | 80f125e5 | 4 | 4 | 550,000 Kafka messages through kills and restarts, judged by their final values. |
+| Fixes of relays, assignment and scans (seeds 160001 to 160021) | d5d9b237 | 1 fix that is incomplete | | Two histories of 151,000 calls; 1,301 long scans against a model; 1,006 tables through kills. |
+| The mends of the bridges' fixes | 182d8cbb | 1, and 1 fix that is incomplete | 1 | |
 
-So nine of the fifteen finds in fixed code were new bugs, and two of them lost or overwrote a write. One more find came of two fixes that were made side by side: one added a checksum to offsets, and the other packed them without it.
+So ten of the eighteen finds in fixed code were new bugs, and three of them lost or overwrote a write. One more find came of two fixes that were made side by side: one added a checksum to offsets, and the other packed them without it.
 
 ## Leads that nobody has followed
 
@@ -23,6 +25,7 @@ All are by reading, unless seen.
 - Seen: with connections being reset, some gets waited 5 s and some writes 15 s. A trace takes a connection that the server has closed for healthy, and `late.Ask` has no limit of its own.
 - A relay's deliveries have no token in their flow, so one token's flood may delay another's (P272). One table's refusal pauses a client's other relayed tables.
 - Seen: two calls returned over 2 s late (P21). The like failure of seed 140007 has no cause yet.
+- A gateway's caller that has left may still turn back those that share its call. A client that has gone direct does not return to a relay when it cannot reach the owner.
 - Scans that wait for the bucket hold memtables, and are not cut off for it.
 - A new leader shows no repairs before its first round of healing.
 

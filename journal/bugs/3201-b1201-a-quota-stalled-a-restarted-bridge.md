@@ -20,3 +20,7 @@ A probe waits the throttle out, and commits go through the second client. A conn
 ## Cost
 
 A start still takes one batch of each partition out of the quota.
+
+## What is left
+
+An independent test of this fix ran the same script, and it failed again: 704 messages in 120 s, where the program before all these fixes wrote 9,651. The bridge no longer joins anew. By reading, its rounds begin at 64 messages and double, and each waits for a commit on a connection that Kafka throttles, while fetching ahead uses the quota up. It has no expected failure.

@@ -23,3 +23,7 @@ On real processes, with 0.6 s for each round trip to the storage nodes, all 880 
 
 The batches of the first 5 s still wait for up to 7 s, and fail if they have less. With 2,000 writers that time is 45 s.
 While the logs stay slow, each writer has connections to all its owners. It returns to the relays up to a minute after the fault's end.
+
+## What is left
+
+An independent test of this fix sent the same load from 100 clients, and most batches still failed: 284 of 300 with a deadline of 4 s, and 241 with 10 s. Before the fix all did. By reading, a client leaves its relay only after one unbroken spell of slow shares, and a gap of 5 s begins that anew. The relay still gives a delivery up after 500 ms. It has no expected failure.

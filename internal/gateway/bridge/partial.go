@@ -23,42 +23,47 @@ type progress struct {
 }
 
 // writtenOf returns the messages whose rows are durable, as are those of their keys before them. A successor may pass over just these.
-func (p *progress) writtenOf(r round) (written []slot) {
+// It also returns the refused messages that come before one of those in its key.
+func (p *progress) writtenOf(r round) (written, overtaken []slot) {
 	for i := range p.locks {
 		p.locks[i].Lock()
 		defer p.locks[i].Unlock()
 	}
-	waiting := map[string]bool{}
+	waiting, refusals := map[string]bool{}, map[string][]slot{}
 	for s := range r.slots {
 		switch key := s.row().Key; {
-		case key == nil || s.done[s.index] || s.outcomes[s.index] == refused:
+		case key == nil || s.done[s.index]:
+		case s.outcomes[s.index] == refused:
+			refusals[string(key)] = append(refusals[string(key)], s)
 		case s.outcomes[s.index] == unwritten:
 			waiting[string(key)] = true
 		case s.outcomes[s.index] == durable && !waiting[string(key)]:
-			written = append(written, s)
+			written, overtaken = append(written, s), append(overtaken, refusals[string(key)]...)
+			delete(refusals, string(key))
 		}
 	}
-	return written
+	return written, overtaken
 }
 
 // wouldRepeat reports whether a successor may write some row of a round again.
 func (p *progress) wouldRepeat(r round) bool {
-	return p.isUnknown != [lanes]bool{} || len(p.writtenOf(r)) > p.recorded
+	written, _ := p.writtenOf(r)
+	return p.isUnknown != [lanes]bool{} || len(written) > p.recorded
 }
 
 // record needs no fence, so it works while the broker is away. If it fails, the next makes up for it.
 func (w *writer) record(ctx context.Context, r round) {
-	written := w.progress.writtenOf(r)
+	written, overtaken := w.progress.writtenOf(r)
 	if len(written) == w.progress.recorded {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, StopGrace)
 	defer cancel()
-	store := w.recordInPartitions
-	if w.session != nil {
-		store = w.session.recordCutShort
+	store, messages := w.recordInPartitions, written
+	if w.session != nil { // Its successor would take a refused one for a new write, and repeat the later ones. It sets a recorded one aside.
+		store, messages = w.session.recordCutShort, append(overtaken, written...)
 	}
-	if store(ctx, written) == nil {
+	if store(ctx, messages) == nil {
 		w.progress.recorded = len(written)
 	}
 }

@@ -68,7 +68,20 @@ func TestBugARoundEndsBeforeARunOfBadMessages(t *testing.T) {
 func TestARecordHasNoRowWhoseKeyHasAnEarlierOneUnwritten(t *testing.T) {
 	r := roundOf(t, new(Bridge), "abab-cc", nil)
 	copy(r[0].outcomes, []outcome{durable, unwritten, durable, durable, unwritten, refused, durable})
-	testkit.Equal(t, "the messages to record", keysOf(new(progress).writtenOf(r)), "aac")
+	written, _ := new(progress).writtenOf(r)
+	testkit.Equal(t, "the messages to record", keysOf(written), "aac")
+}
+
+// B1268.
+func TestBugARefusedMessageIsRecordedWithTheLaterOnesOfItsKey(t *testing.T) {
+	r := roundOf(t, new(Bridge), "abaa", nil)
+	for s := range r.slots {
+		if s.outcomes[s.index] = refused; s.index == 2 {
+			s.outcomes[s.index] = durable
+		}
+	}
+	written, overtaken := new(progress).writtenOf(r)
+	testkit.Equal(t, "the written messages, and the refused ones before them", keysOf(written)+" "+keysOf(overtaken), "a a")
 }
 
 func TestRoundsShrinkOnlyUnderATokensLimit(t *testing.T) {
