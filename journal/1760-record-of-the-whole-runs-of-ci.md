@@ -11,8 +11,8 @@ Each was on 32 cores. The first five rows are from notes and from a review, sinc
 | 043d5399 | quiet | 1 failed; with five patches, two runs passed | Google's `TestIntegration_Admin` has 2 s, and ran beside builds (B1151). |
 | 78dfd7d3 | a load of 200 to 340 | stopped after 32 minutes at 2,231 of 5,684 jobs, to take in later fixes; 4 failed | Two files lacked `gofmt`. The journal's index lacked new entries, with and without the race detector. `TestChaos` under the detector was starved, and had too few cores on a quiet machine too (B1161). |
 | 8216d182, without the race detector, the planted bugs, the accidents, the bugs' scripts, `install` and `compat`, and with 128 trials | crowded | 2,948 passed, 1 failed | `TestAttacksByAClient…` made frames of version 7 by hand. One test passed in 433 s where it had taken 5: [B1266](bugs/3266-b1266-many-additions-to-one-row-took-square-time.md). |
-
-The run of the commit that has this entry cannot be in it.
+| 182d8cbb, only the linter and the simulation | quiet | stopped after 8 minutes, to begin the next; 91 passed and none failed | |
+| e2af362d, in a fresh clone | quiet, after its first minutes | 5,320 passed, 0 failed, 14 skipped, in 30:13 and 48,428 CPU seconds | |
 
 ## What was learnt
 
