@@ -1,5 +1,5 @@
 // Probe records what a machine does by itself while a benchmark runs on it: bare round trips, bare syncs, its stalls,
-// and its busy cores by role. It shares no code with Tern.
+// its busy cores by role, and what its threads wait for. It shares no code with Tern.
 //
 //	probe [flags] HOST...             prints a line for each second, until it is killed. It must run on every HOST.
 //	probe -result FILE RECORD...      prints the result of `tern bench scale`, with those lines summed up for each phase.
@@ -19,12 +19,16 @@ type second struct {
 	Seconds float64   `json:"s"`
 	// Micros has the time of each trial, by its kind. Only stalls of a millisecond or more are there.
 	Micros map[string][]int64 `json:"us"`
-	// CPU has CPU seconds by role, and for the whole machine as "busy" and "stolen".
+	// CPU has CPU seconds by role, and for the whole machine by the names of machineTicks.
 	CPU map[string]float64 `json:"cpu"`
 	// Resident has the bytes of each role's largest process.
 	Resident map[string]int64 `json:"rss"`
 	// TCP has the segments sent, those sent again, and the connections made.
 	TCP map[string]int64 `json:"tcp"`
+	// Waited has the microseconds in which some thread waited for "cpu", "io" or "memory".
+	Waited map[string]int64 `json:"waited_us"`
+	// Moved has the bytes that were "sent" and "written".
+	Moved map[string]int64 `json:"bytes"`
 }
 
 func main() {

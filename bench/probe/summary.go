@@ -18,7 +18,10 @@ type summary struct {
 	Cores      map[string]float64 `json:"cores"`
 	LargestGiB map[string]float64 `json:"largest_process_gib"`
 	TCPPerS    map[string]float64 `json:"tcp_per_s"`
-	Trials     map[string]spread  `json:"bare_ms"`
+	MBPerS     map[string]float64 `json:"mb_per_s"`
+	// Waiting is the mean number of machines on which some thread waits, by what for.
+	Waiting map[string]float64 `json:"machines_waiting"`
+	Trials  map[string]spread  `json:"bare_ms"`
 	// StalledPercent is the share of their time that the machines spent in stalls of longStall or more.
 	StalledPercent float64 `json:"stalled_percent"`
 }
@@ -73,6 +76,7 @@ func annotate(resultFile string, recordFiles []string) (map[string]any, error) {
 // summarize counts a second that is partly within the phase in proportion, and its trials if most of it is.
 func summarize(seconds []second, began time.Time, length float64) summary {
 	sum := summary{Cores: map[string]float64{}, LargestGiB: map[string]float64{}, TCPPerS: map[string]float64{}, Trials: map[string]spread{}}
+	sum.MBPerS, sum.Waiting = map[string]float64{}, map[string]float64{}
 	micros, watched := map[string][]int64{}, 0.0
 	for _, s := range seconds {
 		end := s.End.Sub(began).Seconds()
@@ -85,6 +89,12 @@ func summarize(seconds []second, began time.Time, length float64) summary {
 		}
 		for name, n := range s.TCP {
 			sum.TCPPerS[name] += within * float64(n) / length
+		}
+		for name, n := range s.Moved {
+			sum.MBPerS[name] += within * float64(n) / 1e6 / length
+		}
+		for resource, us := range s.Waited {
+			sum.Waiting[resource] += within * float64(us) / 1e6 / length
 		}
 		for role, resident := range s.Resident {
 			sum.LargestGiB[role] = max(sum.LargestGiB[role], float64(resident)/(1<<30))
@@ -108,7 +118,7 @@ func summarize(seconds []second, began time.Time, length float64) summary {
 			sum.StalledPercent += 100 * float64(took) / 1e6 / watched
 		}
 	}
-	for _, figures := range []map[string]float64{sum.Cores, sum.LargestGiB, sum.TCPPerS} {
+	for _, figures := range []map[string]float64{sum.Cores, sum.LargestGiB, sum.TCPPerS, sum.MBPerS, sum.Waiting} {
 		for name, v := range figures {
 			figures[name] = math.Round(100*v) / 100
 		}

@@ -12,6 +12,7 @@ func TestAPhaseCountsOnlyItsOwnSeconds(t *testing.T) {
 		return second{
 			End: began.Add(time.Duration(ms) * time.Millisecond), Seconds: 1,
 			CPU: map[string]float64{"server": cpu}, Micros: map[string][]int64{stall: stalls},
+			Waited: map[string]int64{"io": 250_000}, Moved: map[string]int64{"sent": 3e6},
 		}
 	}
 	got := summarize([]second{
@@ -20,6 +21,7 @@ func TestAPhaseCountsOnlyItsOwnSeconds(t *testing.T) {
 	}, began, 2)
 	want := summary{
 		Cores: map[string]float64{"server": 6}, LargestGiB: map[string]float64{}, TCPPerS: map[string]float64{},
+		MBPerS: map[string]float64{"sent": 6}, Waiting: map[string]float64{"io": 0.5},
 		Trials: map[string]spread{stall: {4, 2, 40, 40, 40, 40}}, StalledPercent: 1,
 	}
 	if !reflect.DeepEqual(got, want) {
