@@ -88,6 +88,7 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	if err != nil {
 		return fmt.Errorf("registering: %w", err)
 	}
+	s.Log.Info("registered", "incarnation", joined.Incarnation)
 	if s.Keyring != nil { // A revocation waits only for the servers that have joined.
 		if err := backoff.Until(ctx, func() error { return s.Keyring.CatchUp(ctx) }); err != nil {
 			return fmt.Errorf("reading the tokens: %w", err)

@@ -162,6 +162,7 @@ func (m *masterNode) runWithOwnEtcd(ctx context.Context) error {
 		return err
 	}
 	m.atClose(member.Close)
+	m.Log.Info("etcd answers")
 	m.embedsEtcd.Store(true)
 	m.Etcd = []string{config.AdvertiseClient}
 	store, err := m.dial()

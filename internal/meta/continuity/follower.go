@@ -219,6 +219,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		}
 		f.last.Store(&now)
 		f.checked.Raise()
+		f.logProgress(&before, &now)
 		if now.err == nil {
 			retry, nextComplaint = backoff.Backoff{}, time.Time{}
 			if now.followed.Run != 0 {
@@ -244,6 +245,16 @@ func (f *Follower) Run(ctx context.Context) error {
 		_ = retry.Wait(ctx)
 	}
 	return nil
+}
+
+// logProgress tells when the stages of a start ended.
+func (f *Follower) logProgress(before, now *followerState) {
+	if now.proposal != before.proposal {
+		f.Log.Info("the masters have started, and their records are being voted on")
+	}
+	if now.followed.Current != before.followed.Current {
+		f.Log.Info("following the masters' records", "revision", now.followed.Revision)
+	}
 }
 
 // giveWay rests after a slow check, until the vote may have ended. A thousand nodes that ask again and again are what makes a vote slow.

@@ -160,6 +160,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
+	cmp.Or(c.Log, slog.Default()).Info("etcd has read its data, and looks for a quorum")
 	go m.endLeases()
 	go m.handOverIfSlow()
 	if err = c.syncNames(); err == nil {
