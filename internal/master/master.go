@@ -51,6 +51,7 @@ import (
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/meta/timeline"
 	"github.com/terntables/tern/internal/observe/event"
+	"github.com/terntables/tern/internal/observe/steps"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/heartbeat"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -338,6 +339,7 @@ func (m *master) stand(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	elected := time.Now()
 	servers, err := m.Registry.MirrorServers(ctx)
 	if err != nil {
 		return err
@@ -366,7 +368,7 @@ func (m *master) stand(ctx context.Context) error {
 		return err
 	}
 	l.Time = l.time
-	m.Log.Info("leading", "event", "master", "why", "no other master held the lease")
+	m.Log.Info("leading", "event", "master", "took", steps.Since(elected), "why", "no other master held the lease")
 
 	l.start(servers, drains)
 	defer l.Wait()

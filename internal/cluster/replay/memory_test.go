@@ -18,6 +18,7 @@ import (
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/block/blocktest"
 	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/observe/steps"
 	"github.com/terntables/tern/internal/storage/wal"
 )
 
@@ -51,7 +52,7 @@ func TestBugLargeSegmentsAreCutOnEveryCore(t *testing.T) {
 			for i := range plan.Segments {
 				plan.Segments[i].Bytes = int64(c.mib) << 20
 			}
-			task := w.Join(plan, 0)
+			task := w.Join(plan, 0, new(steps.Times))
 			defer task.Leave()
 			time.Sleep(maxWorkerStall / 2)
 			reads.mu.Lock()

@@ -40,14 +40,18 @@ const shortBytes = 16 << 20
 // Pacer returns the scheduler that is to pace the plan's work, which is none for a short log. On full cores each turn given away
 // goes mostly to the retries of those who wait for these very tablets, and so costs many times what it spares.
 func (p *Plan) Pacer(s *workclass.Scheduler) *workclass.Scheduler {
-	var bytes int64
-	for _, segment := range p.Segments {
-		bytes += segment.Bytes
-	}
-	if bytes <= shortBytes {
+	if p.Bytes() <= shortBytes {
 		return nil
 	}
 	return s
+}
+
+// Bytes is the length of the segments.
+func (p *Plan) Bytes() (bytes int64) {
+	for _, segment := range p.Segments {
+		bytes += segment.Bytes
+	}
+	return bytes
 }
 
 // cutter returns the worker who cuts a segment. Each plan begins with another, or

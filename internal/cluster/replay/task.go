@@ -11,6 +11,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/observe/steps"
 )
 
 const (
@@ -33,6 +34,9 @@ const (
 
 // SplitTask is one worker's part in one plan.
 type SplitTask struct {
+	// Times gets the steps of the replay.
+	Times *steps.Times
+
 	worker *Worker
 	plan   *Plan
 	self   int
@@ -68,8 +72,8 @@ type cut struct {
 }
 
 // Join begins to cut the worker's share of a plan's segments. Leave must follow.
-func (w *Worker) Join(plan *Plan, index int) *SplitTask {
-	st := &SplitTask{worker: w, plan: plan, self: index, cuts: map[int]*cut{}, peers: make([]peer, len(plan.Workers))}
+func (w *Worker) Join(plan *Plan, index int, times *steps.Times) *SplitTask {
+	st := &SplitTask{Times: times, worker: w, plan: plan, self: index, cuts: map[int]*cut{}, peers: make([]peer, len(plan.Workers))}
 	st.ctx, st.end = context.WithCancel(w.ctx)
 	st.left, st.leave = context.WithCancel(w.ctx)
 	for segment := range plan.Segments {
@@ -121,7 +125,7 @@ func (st *SplitTask) cutAll() {
 			return
 		}
 		running.Go(func() {
-			c.fill(st.worker.cut(st.ctx, st.plan, segment, everyWorker))
+			c.fill(st.sort(st.ctx, segment, everyWorker))
 			for index, taken := range c.taken {
 				if !st.await(st.ctx, index, Request{Segment: segment, Held: true}, taken, maxWorkerStall) {
 					c.take(index)
@@ -130,6 +134,11 @@ func (st *SplitTask) cutAll() {
 			room.Release(takes)
 		})
 	}
+}
+
+func (st *SplitTask) sort(ctx context.Context, segment, worker int) ([]piece, error) {
+	defer st.Times.Begin("sort")()
+	return st.worker.cut(ctx, st.plan, segment, worker)
 }
 
 func (c *cut) fill(pieces []piece, err error) {
@@ -225,6 +234,7 @@ func (st *SplitTask) attends(ctx context.Context, index int, question Request) e
 
 // eachPiece calls f with this worker's piece of every segment, in order.
 func (st *SplitTask) eachPiece(ctx context.Context, stuck func(error), f func(segment int, p piece) error) error {
+	defer st.Times.Begin("fetch")()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var ahead []chan piece
@@ -261,7 +271,7 @@ func (st *SplitTask) obtain(ctx context.Context, segment int, stuck func(error))
 	st.forgone.Store(segment, nil)
 	var pieces []piece
 	err := backoff.Until(ctx, func() (err error) {
-		if pieces, err = st.worker.cut(ctx, st.plan, segment, st.self); err != nil && ctx.Err() == nil {
+		if pieces, err = st.sort(ctx, segment, st.self); err != nil && ctx.Err() == nil {
 			stuck(err)
 		}
 		return err

@@ -20,6 +20,7 @@ import (
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/block/blocktest"
 	"github.com/terntables/tern/internal/model/cell"
+	"github.com/terntables/tern/internal/observe/steps"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/storage/wal"
 )
@@ -190,7 +191,7 @@ func (f *funeral) hold(trouble func(ctx context.Context, die func()) error) {
 			Read: f.readSegment, Now: func() int64 { return now }, Pool: pool, Log: slog.New(slog.DiscardHandler), EditBytes: 4 << 10, Cores: 2,
 		})
 		for i := range f.beside {
-			defer w.Join(&Plan{ID: fmt.Sprint("beside ", i), Workers: []string{addr}}, 0).Leave()
+			defer w.Join(&Plan{ID: fmt.Sprint("beside ", i), Workers: []string{addr}}, 0, new(steps.Times)).Leave()
 		}
 		var calls rpc.Server
 		Fetch.Handle(&calls, w.Serve)
@@ -201,7 +202,7 @@ func (f *funeral) hold(trouble func(ctx context.Context, die func()) error) {
 			if index == 0 {
 				time.Sleep(f.late)
 			}
-			task := w.Join(f.plan, index)
+			task := w.Join(f.plan, index, new(steps.Times))
 			defer task.Leave()
 			_ = task.Replay(ctx, func(error) {}, func(editSets []EditSet, last bool) (err error) {
 				time.Sleep(testkit.N(time.Millisecond)) // Saves overtake each other, if they can.

@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/base/notify"
 	"github.com/terntables/tern/internal/master/detector/judge"
 	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/observe/steps"
 	"github.com/terntables/tern/internal/rpc/heartbeat"
 )
 
@@ -46,8 +47,9 @@ func (d *Detector) WatchLeader(ctx context.Context, reg *registry.Registry, self
 				}
 				return others
 			}, func() {
-				if depose(term, reg, leader, d.Pool.Health(leader.Addr)) {
-					log.Warn("deposed the leader", "event", "master", "leader", leader.Name, "why", "it answered neither this master nor the other nodes")
+				if began := time.Now(); depose(term, reg, leader, d.Pool.Health(leader.Addr)) {
+					log.Warn("deposed the leader", "event", "master", "leader", leader.Name, "took", steps.Since(began),
+						"why", "it answered neither this master nor the other nodes")
 				}
 			})
 		}

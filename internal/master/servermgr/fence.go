@@ -18,6 +18,7 @@ import (
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/meta/registry"
+	"github.com/terntables/tern/internal/observe/steps"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/wal"
@@ -120,12 +121,13 @@ func (sm *Manager) deadUnsealed() ([]registry.Incarnation, error) {
 // It gives up if the mark is gone: that went into old data of an outside etcd, and in the newest the server may have its lease.
 func (sm *Manager) fenceAndSeal(in registry.Incarnation) error {
 	defer sm.unsealed.Delete(in.ID)
-	began := time.Now()
+	began, times := time.Now(), new(steps.Times)
 	ctx, cancel := context.WithCancel(sm.Ctx)
 	defer cancel()
 	sm.Go(func() { sm.closeUnusedLogs(ctx, in) })
-	noted := func(step func() error) func() error {
+	noted := func(name string, step func() error) func() error {
 		return func() error {
+			defer times.Begin(name)()
 			err := step()
 			if errors.Is(err, registry.ErrAlive) {
 				cancel()
@@ -136,15 +138,15 @@ func (sm *Manager) fenceAndSeal(in registry.Incarnation) error {
 		}
 	}
 	err := backoff.Steps(ctx,
-		noted(func() error { return sm.Registry.Advance(sm.Ctx, in.ID, registry.Alive, registry.Dead) }),
-		noted(func() error { return sm.updateSegments(in) }),
-		noted(func() error { return sm.seal(in.ID) }),
-		noted(func() error { return sm.Time.PublishSilences(sm.Ctx) }), // Before Sealed, since nobody looks for the silence of a sealed server.
-		noted(func() error { return sm.Registry.Advance(sm.Ctx, in.ID, registry.Dead, registry.Sealed) }),
+		noted("etcd", func() error { return sm.Registry.Advance(sm.Ctx, in.ID, registry.Alive, registry.Dead) }),
+		noted("seal", func() error { return sm.updateSegments(in) }),
+		noted("seal", func() error { return sm.seal(in.ID) }),
+		noted("time", func() error { return sm.Time.PublishSilences(sm.Ctx) }), // Before Sealed, since nobody looks for the silence of a sealed server.
+		noted("etcd", func() error { return sm.Registry.Advance(sm.Ctx, in.ID, registry.Dead, registry.Sealed) }),
 	)
 	if err == nil {
 		sm.Log.Info("fenced a server that has lost its lease", "event", "fence", "server", in.Name, "incarnation", in.ID,
-			"took", time.Since(began).Round(time.Millisecond), "why", sm.deaths.fenced(in))
+			"took", steps.Since(began), "in", times, "why", sm.deaths.fenced(in))
 		sm.Sealed.Raise()
 		sm.News.Raise()
 	}

@@ -183,7 +183,7 @@ func parse(line slog.Record) Event {
 		case a.Key == "keys" && isRange:
 			e.Keys = []string{clipKey(r.Start), clipKey(r.End)}
 		default:
-			facts = append(facts, fmt.Sprintf("%s %+v", a.Key, a.Value.Any()))
+			facts = append(facts, fmt.Sprintf("%s %+v", a.Key, a.Value.Resolve().Any()))
 		}
 	}
 	e.Facts = clip(strings.Join(facts, " · "))

@@ -9,6 +9,7 @@ import (
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/schema"
+	"github.com/terntables/tern/internal/observe/steps"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/tabletgroup/recovery"
 )
@@ -21,16 +22,19 @@ import (
 // nobody else may take that tablet now. Until the replay is all in files the
 // row goes on pointing to the dead server's log, and so a new owner that dies
 // halfway leaves the next one the same job, less what it saved.
-func (tg *Group) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, plan *replay.Plan, worker int) error {
+func (tg *Group) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, plan *replay.Plan, worker int, times *steps.Times) error {
 	takeOver := func(row *catalog.Row) { tg.takeOver(row, tables[row.Table]) }
+	claiming := times.Begin("claim")
 	if plan == nil {
+		defer claiming()
 		_, err := tg.claim(rows, takeOver, tg.serve)
 		return err
 	}
 	defer tg.Scheduler.Expedite()()
-	task := tg.Replay.Join(plan, worker)
+	task := tg.Replay.Join(plan, worker, times)
 	defer task.Leave()
 	claimed, err := tg.claim(rows, func(*catalog.Row) {}, tg.holdForReplay)
+	claiming()
 	if err != nil || len(claimed) == 0 {
 		return err
 	}
