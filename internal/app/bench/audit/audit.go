@@ -32,6 +32,15 @@ func (t *Table) readings(d fleet.Device) (from, to int64) {
 	return from, d.ReadingsBefore(t.Until)
 }
 
+// Expected returns how many rows the devices [from, to) must have.
+func (t *Table) Expected(from, to int) (rows int64) {
+	for id := from; id < to; id++ {
+		first, end := t.readings(t.Fleet.Device(id))
+		rows += end - first
+	}
+	return rows
+}
+
 // keys returns the rows of the devices [from, to), whether they were written or not.
 func (t *Table) keys(from, to int) tern.RowSet {
 	const timeBytes = 8

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -39,6 +40,8 @@ type Dashboards struct {
 	MaxAge time.Duration
 	// OnWait, if not nil, hears of each scan's wait.
 	OnWait func(due time.Time, wait time.Duration)
+	// OnFailure, if not nil, hears of each scan that gets no answer. Only a wrong one then ends the run.
+	OnFailure func(error)
 }
 
 // Dashboards returns the usual ones for what ws write.
@@ -83,7 +86,10 @@ func (d Dashboards) Run(ctx context.Context, perSecond float64, length time.Dura
 			for order := range orders {
 				check := checks.take()
 				files, err := d.scan(ctx, order, check, &result.Waits)
-				if err != nil {
+				if err != nil && d.OnFailure != nil && ctx.Err() == nil && !errors.Is(err, fleet.ErrWrong) {
+					result.Waits.Add(time.Since(order.due))
+					d.OnFailure(err)
+				} else if err != nil {
 					return fmt.Errorf("reading the rows of device %d: %w", order.device.ID, err)
 				}
 				checks.put(check)

@@ -20,6 +20,10 @@ const (
 	// grace is how long after its end a phase still starts requests that were due
 	// before it. What is left then is given up, so that overload cannot prolong a run.
 	grace = time.Second
+
+	// A batch that may fail is sent again after resendAfter, until it has failed for resendFor.
+	resendAfter = time.Second
+	resendFor   = 15 * time.Minute
 )
 
 // Store is one table, reached through one API. It is safe for concurrent use.
@@ -35,7 +39,7 @@ type Store interface {
 type Batch interface {
 	// Add copies a row into the batch.
 	Add(row *fleet.Row)
-	// Send returns nil once every row is acknowledged. The batch is then empty again.
+	// Send returns nil once every row is acknowledged. Even if it fails, the batch is then empty again.
 	Send(ctx context.Context) error
 }
 

@@ -7,3 +7,13 @@ func (ws *Writers) Readings(d fleet.Device) (acknowledged, begun int64) {
 	w := &ws.each[d.Writer()]
 	return w.acknowledged(d), w.begun(d)
 }
+
+// Active returns how many of the writers have a device.
+func (ws *Writers) Active() (n int) {
+	for i := range ws.each {
+		if !ws.each[i].stream.Empty() {
+			n++
+		}
+	}
+	return n
+}

@@ -50,8 +50,6 @@ func (p parcel) sendTimed(ctx context.Context, waits *Waits, also func(due time.
 	}
 	r.left.Store(p.tally.Readings)
 	err := p.Send(context.WithValue(ctx, receiptKey{}, r))
-	if err == nil {
-		r.time(r.left.Load())
-	}
+	r.time(r.left.Load()) // If it failed, they have waited that long at least.
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/terntables/tern/internal/app/bench/fleet"
+	"github.com/terntables/tern/internal/base/backoff"
 )
 
 const (
@@ -53,6 +54,12 @@ type Writers struct {
 	Over func() bool
 	// OnWait, if not nil, hears of each batch's wait.
 	OnWait func(due time.Time, wait time.Duration)
+	// OnAcknowledged, if not nil, hears of each batch, with the number of its writer.
+	OnAcknowledged func(writer int, due time.Time, readings int64)
+	// OnFailure, if not nil, hears of each batch that fails. That is then sent again, and does not end the run.
+	OnFailure func(error)
+	// Backlog is how long before a Run its schedule began.
+	Backlog time.Duration
 	// ReadingsOf, if not nil, may name more waits to which TimeReadings adds those of a batch's readings.
 	ReadingsOf func(due time.Time) *Waits
 
@@ -68,6 +75,7 @@ type Writers struct {
 }
 
 type writer struct {
+	number int
 	stream *fleet.Stream
 	// Of the run under way. They are not shared with other writers, whose single writes would all wait for one lock.
 	waits, readingWaits, lateness Waits
@@ -94,7 +102,7 @@ func NewWritersOf(f fleet.Fleet, shape fleet.Shape, store Store, has func(fleet.
 	ws := &Writers{Batch: BatchRows, InFlight: InFlight, fleet: f, shape: shape, store: store, has: has, newAlarm: newAlarm}
 	streams := f.Streams(shape, has)
 	for i := range ws.each {
-		ws.each[i].stream, ws.each[i].sent = &streams[i], streams[i].At(at)
+		ws.each[i].number, ws.each[i].stream, ws.each[i].sent = i, &streams[i], streams[i].At(at)
 	}
 	return ws
 }
@@ -104,6 +112,7 @@ func NewWritersOf(f fleet.Fleet, shape fleet.Shape, store Store, has func(fleet.
 func (ws *Writers) Part(has func(fleet.Device) bool, at int64) *Writers {
 	part := NewWritersOf(ws.fleet, ws.shape, ws.store, has, at)
 	part.Callers, part.Batch, part.InFlight, part.Clients, part.TimeReadings = ws.Callers, ws.Batch, ws.InFlight, ws.Clients, ws.TimeReadings
+	part.OnFailure = ws.OnFailure
 	return part
 }
 
@@ -191,7 +200,7 @@ func (ws *Writers) FillUntil(ctx context.Context, until int64) (*Writes, error) 
 
 // Run writes perSecond readings a second for the given time; 0 is flat out.
 func (ws *Writers) Run(ctx context.Context, perSecond float64, length time.Duration) (*Writes, error) {
-	r := &run{start: time.Now(), origin: never, until: never}
+	r := &run{start: time.Now().Add(-ws.Backlog), origin: never, until: never}
 	r.cutoff = r.start.Add(length)
 	if perSecond > 0 {
 		r.origin, _ = ws.Times()
@@ -337,18 +346,12 @@ func (ws *Writers) send(ctx context.Context, w *writer, full <-chan parcel, empt
 			p.due = sent
 		}
 		if p.tally.Bytes > 0 { // A run's last batch may find only readings held back.
-			call, cancel := context.WithTimeout(ctx, callTimeout+ws.Pushback)
-			var err error
-			if ws.TimeReadings {
-				err = p.sendTimed(call, &w.readingWaits, ws.ReadingsOf)
-			} else {
-				err = p.Send(call)
-			}
-			cancel()
-			if err != nil {
+			if err := ws.deliver(ctx, w, p); err != nil {
 				return fmt.Errorf("writing a batch: %w", err)
 			}
-			w.waits.since(p.due, sent, ws.OnWait)
+			if w.waits.since(p.due, sent, ws.OnWait); ws.OnAcknowledged != nil {
+				ws.OnAcknowledged(w.number, p.due, p.tally.Readings)
+			}
 		}
 		w.finish(p.span)
 		ws.readings.Add(p.tally.Readings)
@@ -356,6 +359,29 @@ func (ws *Writers) send(ctx context.Context, w *writer, full <-chan parcel, empt
 		empty <- p.Batch
 	}
 	return nil
+}
+
+// deliver sends a batch. One that fails stays pending, so what must be in the table is still known exactly.
+func (ws *Writers) deliver(ctx context.Context, w *writer, p parcel) (err error) {
+	for began, first := time.Now(), true; ; first = false {
+		call, cancel := context.WithTimeout(ctx, callTimeout+ws.Pushback)
+		if ws.TimeReadings && first {
+			err = p.sendTimed(call, &w.readingWaits, ws.ReadingsOf)
+		} else {
+			err = p.Send(call)
+		}
+		cancel()
+		if err == nil || ws.OnFailure == nil || ctx.Err() != nil || time.Since(began) > resendFor {
+			return err
+		}
+		if first {
+			ws.OnFailure(err)
+		}
+		if backoff.Sleep(ctx, resendAfter) != nil {
+			return err
+		}
+		w.stream.Take(p.from, p.to, math.MaxInt, fleet.NewRow(ws.shape), p.Add)
+	}
 }
 
 func (w *writer) begin(s span) {

@@ -80,31 +80,62 @@ func (r *run) connect(ctx context.Context) error {
 			return keep(dial(gatewaysOf(c, r.writerClients, r.rig.Gateways)...))
 		}
 	}
-	opened := map[int]load.Store{}
-	for writer := r.part % fleet.Writers; writer < fleet.Writers && r.writerClients > 0; writer += r.parts {
-		for i, c := range clientsOf(writer, r.writerClients) {
-			if i%r.perWriter() != r.part/fleet.Writers {
-				continue
-			}
-			if opened[c] == nil {
-				store, err := open(ctx, c)
-				if err != nil {
-					return fmt.Errorf("connecting writing client %d: %w", c, err)
-				}
-				if opened[c] = store; r.api == scenario.NativeAPI {
-					learners = append(learners, store)
-				}
-			}
-			clients := &r.crews[0].Writers.Clients[writer]
-			*clients = append(*clients, witnessed{opened[c], &r.witness})
-		}
+	opened, err := r.openWriters(ctx, 1, open)
+	if err != nil {
+		return err
+	}
+	if r.api == scenario.NativeAPI {
+		learners = opened
 	}
 	if err := r.learnTablets(ctx, learners); err != nil {
 		return err
 	}
 	r.rig.Say("the clients have looked up the tablets")
-	_, err := meet(ctx, &r.team, true)
+	_, err = meet(ctx, &r.team, true)
 	return err
+}
+
+// openWriters makes this generator's share of --writer-clients, so many at a time, and gives them to the writers.
+func (r *run) openWriters(ctx context.Context, atOnce int, open func(context.Context, int) (load.Store, error)) ([]load.Store, error) {
+	var numbers []int
+	var ofWriter [fleet.Writers][]int // Places in numbers.
+	for writer := r.part % fleet.Writers; writer < fleet.Writers && r.writerClients > 0; writer += r.parts {
+		for i, c := range clientsOf(writer, r.writerClients) {
+			if i%r.perWriter() != r.part/fleet.Writers {
+				continue
+			}
+			if !slices.Contains(numbers, c) {
+				numbers = append(numbers, c)
+			}
+			ofWriter[writer] = append(ofWriter[writer], slices.Index(numbers, c))
+		}
+	}
+	opened := make([]load.Store, len(numbers))
+	err := parallel.Times(ctx, atOnce, len(numbers), func(ctx context.Context, i int) (err error) {
+		if opened[i], err = open(ctx, numbers[i]); err != nil {
+			return fmt.Errorf("connecting writing client %d: %w", numbers[i], err)
+		}
+		return nil
+	})
+	for writer, places := range ofWriter {
+		for _, i := range places {
+			clients := &r.crews[0].Writers.Clients[writer]
+			*clients = append(*clients, witnessed{opened[i], &r.witness})
+		}
+	}
+	return opened, err
+}
+
+// closeWriters ends the native writing clients, and lets go of all that they know.
+func (r *run) closeWriters() {
+	for _, client := range r.writing {
+		r.formerLookUps += client.LookUps()
+		client.Close()
+	}
+	r.writing = nil
+	for _, c := range r.crews {
+		clear(c.Writers.Clients[:])
+	}
 }
 
 func (r *run) openNative(ctx context.Context, _ int) (load.Store, error) {
@@ -112,13 +143,15 @@ func (r *run) openNative(ctx context.Context, _ int) (load.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.writing, r.closers = append(r.writing, client), append(r.closers, client.Close)
+	r.opening.Lock()
+	defer r.opening.Unlock()
+	r.writing = append(r.writing, client)
 	return r.native(client), nil
 }
 
 // lookUps returns how many the clients of the traffic have made.
 func (r *run) lookUps() int64 {
-	n := r.rig.Client.LookUps()
+	n := r.rig.Client.LookUps() + r.formerLookUps
 	for _, client := range r.writing {
 		n += client.LookUps()
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/terntables/tern"
@@ -51,8 +52,12 @@ func (r *run) probe(ctx context.Context, store load.Store, device int) error {
 	defer cancel()
 	d, check := r.Fleet.Device(device), fleet.NewCheck(r.Shape)
 	n := d.ReadingsBefore(r.Until)
-	start, end := check.BeginReadings(d, n, n-1, n)
-	if _, err := store.Scan(ctx, start, end, check); err != nil {
+	err := r.insist(ctx, func() error {
+		start, end := check.BeginReadings(d, n, n-1, n)
+		_, err := store.Scan(ctx, start, end, check)
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("reading device %d: %w", device, err)
 	}
 	return check.End(n)
@@ -100,9 +105,16 @@ func (r *run) crowdLookUps() (mean report.Figure) {
 	return mean
 }
 
+func (r *run) listTablets(ctx context.Context) (tablets []tern.Tablet, err error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	err = r.insist(ctx, func() (err error) { tablets, err = r.rig.Client.Tablets(ctx, r.name); return err })
+	return tablets, err
+}
+
 // devicesByServer returns the first whole device in each tablet.
 func (r *run) devicesByServer(ctx context.Context) (map[string][]int, error) {
-	tablets, err := r.rig.Client.Tablets(ctx, r.name)
+	tablets, err := r.listTablets(ctx)
 	devices := map[string][]int{}
 	for _, t := range tablets {
 		if t.Server == "" { // It is on the move.
@@ -194,7 +206,7 @@ func (r *run) killMany(ctx context.Context) error {
 		died, err := r.kill(ctx, strings.Join(victims, " "), victims...)
 		if err == nil {
 			_ = backoff.Sleep(ctx, noticeTime)
-			err = r.awaitServing(ctx)
+			err = r.awaitServing(ctx, func(*tern.Status) {})
 		}
 		if r.result.ManyRecoveredS = report.Seconds(time.Since(died)); err == nil {
 			err = r.probeAll(ctx, []*tern.Client{r.rig.Client}, devices)
@@ -213,7 +225,10 @@ func (r *run) coldStart(ctx context.Context) error {
 	if err := r.catchUp(ctx); err != nil {
 		return err
 	}
+	r.announce("cold start", time.Now())
+	r.killed = nil
 	var started time.Time
+	out := &coldStart{Began: time.Now()}
 	stage := func(what string, seconds *report.Figure, job scenario.Job) scenario.Job {
 		return func(ctx context.Context) error {
 			if err := job(ctx); err != nil {
@@ -234,7 +249,10 @@ func (r *run) coldStart(ctx context.Context) error {
 		if started, err = r.restartAll(ctx); err != nil {
 			return err
 		}
-		return r.awaitServing(ctx)
+		rise := newRise(started)
+		err = r.awaitServing(ctx, rise.note)
+		out.Started, out.Tablets, out.Servers = started, rise.ofTablets(), rise.ofServers()
+		return err
 	}
 	var devices []int // The first of each tablet, in an order that keeps all servers busy.
 	for i, to := r.share(r.tablets); i < to; i++ {
@@ -256,7 +274,11 @@ func (r *run) coldStart(ctx context.Context) error {
 	var used phaseResult
 	err := r.watchMasters(ctx, &used, func(ctx context.Context) error { return scenario.InTurn(ctx, stages...) })
 	r.result.ColdMasterPeakGiB = used.MasterPeakGiB
-	r.rig.Say("a master took up to %v GiB", used.MasterPeakGiB)
+	out.Ended, out.MasterPeakGiB = time.Now(), used.MasterPeakGiB
+	out.ServedS, out.WrittenS, out.ReadS = r.result.ColdRecoveredS, r.result.ColdWrittenS, r.result.ColdStartS
+	r.result.ColdStarts = append(r.result.ColdStarts, out)
+	r.rig.Say("a master took up to %v GiB; tablets served: %v; servers done: %v", used.MasterPeakGiB, out.Tablets, out.Servers)
+	r.tell("cold_start", out)
 	return err
 }
 
@@ -273,12 +295,15 @@ func (r *run) touch(ctx context.Context, devices []int) error {
 	return backoff.Until(ctx, func() error { return r.Rows.Write(ctx, &batch) })
 }
 
-// awaitServing waits until the servers have told the master that they serve every tablet.
-func (r *run) awaitServing(ctx context.Context) error {
+// awaitServing waits until the servers have told the master that they serve every tablet. It shows seen each answer.
+func (r *run) awaitServing(ctx context.Context, seen func(*tern.Status)) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	return backoff.Until(ctx, func() error {
 		status, err := r.rig.Client.Status(ctx)
+		if err == nil {
+			seen(status)
+		}
 		if err == nil && (status.Unserved > 0 || status.Tablets < r.tablets) {
 			err = fmt.Errorf("the masters know of %d tablets, and %d of those are not served", status.Tablets, status.Unserved)
 		}
@@ -310,10 +335,17 @@ func (r *run) kill(ctx context.Context, what string, names ...string) (time.Time
 		watched := slices.DeleteFunc(slices.Clone(r.rig.Manifest.Nodes), func(n local.Node) bool {
 			return n.Role == local.Store || !slices.Contains(names, n.Name)
 		})
+		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+		defer cancel()
 		return awaitPorts(ctx, watched[:min(len(watched), pulsesAtOnce)], false)
 	}
 	struck := time.Now()
-	return struck, parallel.Times(ctx, callsAtOnce, len(names), func(_ context.Context, i int) error { return r.rig.Own.Kill(names[i]) })
+	return struck, parallel.Times(ctx, callsAtOnce, len(names), func(_ context.Context, i int) error {
+		if r.silent {
+			return r.rig.Own.Signal(names[i], syscall.SIGSTOP)
+		}
+		return r.rig.Own.Kill(names[i])
+	})
 }
 
 // awaitPorts waits until the ports of the nodes are all open, or all closed. It

@@ -70,7 +70,7 @@ func (r *run) createWithHistory(ctx context.Context) error {
 	if err := r.rig.StartNodes(ctx); err != nil {
 		return err
 	}
-	return r.awaitServing(ctx)
+	return r.awaitServing(ctx, func(*tern.Status) {})
 }
 
 // recordPast changes the rows behind their owners' backs, so those must be killed.

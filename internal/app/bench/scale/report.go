@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/app/bench/report"
 	"github.com/terntables/tern/internal/app/bench/scenario"
 	"github.com/terntables/tern/internal/app/local"
+	"github.com/terntables/tern/internal/base/parallel"
 )
 
 // result is the result of the scale scenario. docs/developing/workload.md defines each key.
@@ -68,6 +69,10 @@ type result struct {
 
 	ColdMasterPeakGiB report.Figure `json:"cold_master_peak_gib"`
 	Outages           []*outage     `json:"outages,omitempty"`
+	ColdStarts        []*coldStart  `json:"cold_starts,omitempty"`
+	HotRanges         []*hotRange   `json:"hot_ranges,omitempty"`
+	Backlogs          []*backlog    `json:"backlogs,omitempty"`
+	AuditS            report.Figure `json:"audit_s"`
 
 	Phases  []*phaseResult  `json:"phases"`
 	Disturb *disturb.Report `json:"disturb,omitempty"`
@@ -100,6 +105,12 @@ func (r *result) String() string {
 	for _, o := range r.Outages {
 		fmt.Fprintf(b, "a %s with %d servers died, and its %d tablets were back after %v s\n", o.What, o.Servers, o.Tablets, o.BackS)
 	}
+	for _, h := range r.HotRanges {
+		fmt.Fprintln(b, h)
+	}
+	for _, l := range r.Backlogs {
+		fmt.Fprintln(b, l)
+	}
 	fmt.Fprintf(b, "seconds to create: %v, to check: %v, for a new master: %v\nseconds until all serve, after one death: %v, many: %v, a cold start: %v\n",
 		r.CreateS, r.CheckS, r.MasterFailoverS, r.AllServingS, r.ManyServingS, r.ColdStartS)
 	return b.String()
@@ -107,9 +118,14 @@ func (r *result) String() string {
 
 // phaseResult is what all the generators did in one phase, and what that cost.
 type phaseResult struct {
-	Name         string        `json:"phase"`
-	Began        time.Time     `json:"began"`
-	Seconds      report.Figure `json:"phase_s"`
+	Name             string        `json:"phase"`
+	Began            time.Time     `json:"began"`
+	Ended            time.Time     `json:"ended"`
+	Error            string        `json:"error,omitempty"` // Of what was to be done meanwhile.
+	Seconds          report.Figure `json:"phase_s"`
+	OfferedPerS      report.Figure `json:"offered_per_s"` // Zero is flat out.
+	OfferedScansPerS report.Figure `json:"offered_scans_per_s"`
+	tally
 	ReadingsPerS report.Figure `json:"readings_per_s"`
 	ScansPerS    report.Figure `json:"scans_per_s"`
 	report.Waits
@@ -120,6 +136,7 @@ type phaseResult struct {
 	SlowestScans   []slowRequest `json:"slowest_scans"`
 	SlowestBatches []slowRequest `json:"slowest_batches"`
 
+	SilentNodes int           `json:"silent_nodes"` // The sums below lack them.
 	ServerCores report.Figure `json:"server_cores"` // Of the table servers and the storage nodes.
 	StoreCores  report.Figure `json:"store_cores"`  // The storage nodes' part of that.
 	ClientCores report.Figure `json:"client_cores"`
@@ -141,6 +158,7 @@ func (p *phaseResult) sumUp(shifts []shift) (acknowledged int64) {
 		batches.Merge(s.Batches)
 		readings.Merge(s.ReadingWaits)
 		scans.Merge(s.Scans)
+		p.add(s.tally)
 		p.Seconds, p.LookUps = max(p.Seconds, report.Figure(s.Seconds)), p.LookUps+s.LookUps
 		p.ReadingsPerS += report.Figure(s.Readings) / report.Figure(s.Seconds)
 		p.ScansPerS += report.Figure(s.Scans.Summary().Count) / report.Figure(s.Seconds)
@@ -162,21 +180,27 @@ func cpuFigure(seconds *float64) report.Figure {
 }
 
 func (p *phaseResult) String() string {
-	return fmt.Sprintf("%s, %v s: %v readings a second (p50 %v, p99 %v, worst %v ms), %v scans (%v, %v, %v ms), %d look-ups; "+
+	var troubles string
+	if p.FailedBatches+p.FailedScans > 0 {
+		troubles = fmt.Sprintf("; %d batches and %d scans FAILED, the first with %q", p.FailedBatches, p.FailedScans, p.FirstFailure)
+	}
+	if p.Error != "" {
+		troubles += "; " + p.Error
+	}
+	return fmt.Sprintf("%s, %v s: %v readings a second of %v (p50 %v, p99 %v, worst %v ms), %v scans (%v, %v, %v ms), %d look-ups; "+
 		"a reading's p99 %v ms; %v relayed a second; servers and storage nodes %v cores, %v syncs a second; clients %v cores; "+
 		"master %v cores, %v GiB; etcd %v writes a second, %v MB",
-		p.Name, p.Seconds, p.ReadingsPerS, p.BatchP50, p.BatchP99, p.BatchWorst, p.ScansPerS, p.ScanP50, p.ScanP99, p.ScanWorst, p.LookUps,
-		p.ReadingP99, p.RelayedPerS, p.ServerCores, p.SyncsPerS, p.ClientCores, p.MasterCores, p.MasterPeakGiB, p.EtcdWritesPerS, p.EtcdMB)
+		p.Name, p.Seconds, p.ReadingsPerS, p.OfferedPerS, p.BatchP50, p.BatchP99, p.BatchWorst, p.ScansPerS, p.ScanP50, p.ScanP99, p.ScanWorst, p.LookUps,
+		p.ReadingP99, p.RelayedPerS, p.ServerCores, p.SyncsPerS, p.ClientCores, p.MasterCores, p.MasterPeakGiB, p.EtcdWritesPerS, p.EtcdMB) + troubles
 }
 
 // watchMasters reads the masters' metrics every second while a job runs.
 func (r *run) watchMasters(ctx context.Context, p *phaseResult, job scenario.Job) error {
-	masters, began := r.rig.Manifest.WithRole(local.Master), time.Now()
+	masters, began := r.living(r.rig.Manifest.WithRole(local.Master)), time.Now()
 	first := make([]map[string]report.Figure, len(masters))
 	look := func() {
 		p.MasterCores, p.EtcdWritesPerS = 0, 0
-		for i, m := range masters {
-			now := scrape(ctx, r.rig.Credentials, m.HTTP)
+		for i, now := range parallel.Map(len(masters), masters, func(m local.Node) map[string]report.Figure { return scrape(ctx, r.rig.Credentials, m.HTTP) }) {
 			if first[i] == nil {
 				first[i] = now
 			}

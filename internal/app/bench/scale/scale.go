@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,8 +38,6 @@ const (
 	maxInFlight = 1000
 	// headroom is the share of what a cluster takes flat out that it is then offered.
 	headroom = 0.8
-	// scansAtOnce is how many ranges a generator verifies at a time.
-	scansAtOnce = 128
 	// callsAtOnce bounds the calls that go to many devices or nodes.
 	callsAtOnce = 32
 	// fillRowsPerServer makes the batches of the fill, which is not measured, worth a call to each server.
@@ -59,6 +57,9 @@ type options struct {
 	api, disturb              string
 	stall, history            time.Duration
 	trials, faults, silent    bool
+	phases                    []scenario.Job
+	phaseList                 string
+	auditShare                float64
 	needsOwn                  bool // Some flag applies only to a cluster of its own.
 	team
 }
@@ -96,8 +97,10 @@ the work, if each is given the same flags and --seed, and a --part of its own.`,
 	flags.IntVar(&r.writerClients, "writer-clients", 0, "spread the writing over `N` clients that share nothing (default: the dashboards' client writes)")
 	flags.StringVar(&r.api, "api", scenario.NativeAPI, "native or bigtable; bigtable implies --faults=false")
 	flags.StringVar(&r.disturb, "disturb", "", "what happens after a calm phase, in place of --faults: "+strings.Join(disturbances, ", "))
+	flags.StringVar(&r.phaseList, "phases", "", "a `LIST` to go through, in place of the steady phase and --faults: "+phaseSyntax())
+	flags.Float64Var(&r.auditShare, "audit", 1, "the share of the devices whose rows are all read back at the end")
 	flags.DurationVar(&r.stall, "stall", hiccupLength, "how long --disturb stalls stops each server")
-	flags.BoolVar(&r.silent, "silent", false, "the nodes that --disturb would kill stop answering, and their ports stay open")
+	flags.BoolVar(&r.silent, "silent", false, "the nodes that --disturb or --phases would kill stop answering, and their ports stay open")
 	flags.Func("history", "give every tablet the files, with no rows in them, of this `AGE` of history, up to 318d", func(text string) (err error) {
 		r.history, err = rowtext.ParseDuration(text)
 		return err
@@ -111,7 +114,14 @@ the work, if each is given the same flags and --seed, and a --part of its own.`,
 }
 
 // Prepare implements scenario.Scenario.
-func (o *options) Prepare(flags *pflag.FlagSet) error {
+func (r *run) Prepare(flags *pflag.FlagSet) error {
+	if err := r.check(flags); err != nil || !flags.Changed("phases") {
+		return err
+	}
+	return r.parsePhases()
+}
+
+func (o *options) check(flags *pflag.FlagSet) error {
 	if o.devices == 0 {
 		o.devices = o.tablets * 100 / 3
 	}
@@ -142,22 +152,24 @@ func (o *options) Prepare(flags *pflag.FlagSet) error {
 		o.PerNode["store-"+strconv.Itoa(i+1)] = node
 	}
 	return cmp.Or(scenario.CheckDevices("devices", o.devices), scenario.CheckDevices("tablets", o.tablets),
-		scenario.CheckRate("rate", o.rate), scenario.CheckSeconds("seconds", o.seconds))
+		scenario.CheckRate("rate", o.rate), scenario.CheckSeconds("seconds", o.seconds), scenario.Within("audit", o.auditShare, 0.001, 1))
 }
 
 // checkVariants also turns off the kills that the other flags leave no room for.
 func (o *options) checkVariants(flags *pflag.FlagSet) error {
 	o.needsOwn = o.disturb != "" && o.disturb != outages || flags.Changed("domains") || o.history > 0
-	noFaults := o.disturb != "" || o.api == scenario.BigtableAPI || o.history > 0
+	noFaults := o.disturb != "" || o.api == scenario.BigtableAPI || o.history > 0 || o.phaseList != ""
 	switch {
+	case o.phaseList != "" && (o.disturb != "" || o.history > 0 || o.api != scenario.NativeAPI):
+		return errors.New("--phases cannot go with --disturb, --history or --api bigtable")
 	case flags.Changed("history") && (o.history <= 0 || o.history > retention || o.disturb != "" || flags.Changed("bucket")):
 		return errors.New("--history must be above 0 and at most 318d, and cannot go with --disturb or --bucket")
 	case o.disturb != "" && !slices.Contains(disturbances, o.disturb):
 		return scenario.OneOf("disturb", o.disturb, disturbances...)
 	case noFaults && o.faults && flags.Changed("faults"):
-		return errors.New("--faults cannot go with --disturb, --history or --api bigtable")
-	case o.silent && !slices.Contains(deaths, o.disturb):
-		return fmt.Errorf("--silent goes with --disturb %s", strings.Join(deaths, ", "))
+		return errors.New("--faults cannot go with --disturb, --phases, --history or --api bigtable")
+	case o.silent && o.phaseList == "" && !slices.Contains(deaths, o.disturb):
+		return fmt.Errorf("--silent goes with --phases or --disturb %s", strings.Join(deaths, ", "))
 	case flags.Changed("stall") && (o.disturb != stalls || o.stall < time.Millisecond || o.stall > longestStall):
 		return fmt.Errorf("--stall goes with --disturb %s, and must be from 1ms to %v", stalls, longestStall)
 	case o.disturb == moves && o.Servers == 1:
@@ -181,14 +193,19 @@ type run struct {
 	rig  *scenario.Rig
 	name string // Of the table.
 
-	audit.Table                // Its Until holds for the readings of all the generators.
-	crews       []disturb.Crew // Just one, unless --disturb kills a server: the second has its devices.
-	retired     int64          // The readings that an earlier crew wrote.
-	writing     []*tern.Client // The native ones of --writer-clients.
-	closers     []func()       // Of all clients that connect made.
-	killed      []string       // The nodes, so far.
-	crowd       []*tern.Client
-	witness     witness // The store of the writers and the dashboards.
+	audit.Table                  // Its Until holds for the readings of all the generators.
+	crews         []disturb.Crew // Just one, unless --disturb kills a server: the second has its devices.
+	retired       int64          // The readings that an earlier crew wrote.
+	writing       []*tern.Client // The native ones of --writer-clients.
+	opening       sync.Mutex     // Guards writing while they connect.
+	formerLookUps int64          // Of those that have been closed.
+	closers       []func()       // Of the other clients that connect made.
+	killed        []string       // The nodes, so far.
+	crowd         []*tern.Client
+	witness       witness // The store of the writers and the dashboards.
+	recorder      recorder
+	announced     int // Phases, so far.
+	surges        []surge
 
 	result result
 }
@@ -201,10 +218,12 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 	if r.needsOwn && rig.Own == nil {
 		return nil, errors.New("--domains, --history, and any --disturb but outages, need a cluster of the benchmark's own: name none")
 	}
-	if r.disturb == outages && rig.Own == nil && slices.ContainsFunc(rig.Manifest.Nodes, func(n local.Node) bool { return n.Domain == "" }) {
-		return nil, errors.New(`--disturb outages needs each node's "domain" in the cluster.json, as bench/spread writes it`)
+	losesZone := r.disturb == outages || strings.Contains(r.phaseList, zonePhase)
+	if losesZone && rig.Own == nil && slices.ContainsFunc(rig.Manifest.Nodes, func(n local.Node) bool { return n.Domain == "" }) {
+		return nil, errors.New(`the loss of a zone needs each node's "domain" in the cluster.json, as bench/spread writes it`)
 	}
 	defer func() {
+		r.closeWriters()
 		for _, closer := range r.closers {
 			closer()
 		}
@@ -221,10 +240,15 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 	if r.trials {
 		steps = append(steps, r.try)
 	}
-	if steps = append(steps, r.measure); r.faults {
+	if r.phases == nil {
+		steps = append(steps, r.measure)
+	} else if r.hasNewClients() {
+		steps = append(steps, r.warm)
+	}
+	if steps = append(steps, r.phases...); r.faults {
 		steps = append(steps, r.gatherCrowd, r.killServer, r.killMaster, r.inspect, r.killMany, r.coldStart)
 	} else if r.disturb == outages {
-		steps = append(steps, r.loseMachine, r.loseZone, r.coldStart)
+		steps = append(steps, r.loseMachine, r.stayDown(machinePhase), r.loseZone, r.stayDown(zonePhase), r.coldStart)
 	} else if r.history > 0 {
 		steps = append(steps, r.awaitCollection)
 	}
@@ -232,6 +256,7 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 		if soFar, _ := json.Marshal(&r.result); r.leads() && len(r.result.Phases) > 0 { // A run on many machines is too dear to lose.
 			rig.Say("the result so far:\n%s", soFar)
 		}
+		r.resign(ctx, err)
 		return nil, err
 	}
 	r.leave(ctx)
@@ -300,6 +325,9 @@ func (r *run) fill(ctx context.Context) error {
 	writers := load.NewWritersOf(r.Fleet, r.Shape, &r.witness, r.writes, fleet.Epoch+fleet.Day)
 	writers.Batch, writers.TimeReadings, r.Until = max(r.batch, fillRowsPerServer*r.result.Servers), true, fleet.Epoch+fleet.Day+fleet.Cycle
 	r.crews = []disturb.Crew{{Dashboards: load.Dashboards{Store: &r.witness, Writers: writers, Pick: zipf.Next}, ScanShare: 1}}
+	if r.phases != nil {
+		writers.OnFailure, r.crews[0].OnFailure = r.recorder.failedBatch, r.recorder.failedScan
+	}
 	if err := r.catchUp(ctx); err != nil {
 		return err
 	}
@@ -375,35 +403,6 @@ func (r *run) inspect(ctx context.Context) error {
 		r.rig.Say("the check took %v s: %+v", r.result.CheckS, *found)
 		return r.awaitCollection(ctx)
 	})
-	return err
-}
-
-// verify reads every row.
-func (r *run) verify(ctx context.Context) error {
-	if err := r.catchUp(ctx); err != nil {
-		return err
-	}
-	var found atomic.Int64
-	ranges := min(r.parts*scansAtOnce, r.devices)
-	from, to := r.share(ranges)
-	err := parallel.Times(ctx, max(scansAtOnce/r.perWriter(), 1), to-from, func(ctx context.Context, i int) error {
-		n, err := r.Count(ctx, (from+i)*r.devices/ranges, (from+i+1)*r.devices/ranges)
-		found.Add(n)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	counts, err := meet(ctx, &r.team, [2]int64{r.acknowledged(), found.Load()})
-	r.result.Rows = int64(r.watched) * fleet.DayRows
-	r.result.Lost = r.result.Rows
-	for _, c := range counts {
-		r.result.Rows, r.result.Lost = r.result.Rows+c[0], r.result.Lost+c[0]-c[1]
-	}
-	if err == nil && r.result.Lost != 0 {
-		err = fmt.Errorf("%d of %d acknowledged rows are lost", r.result.Lost, r.result.Rows)
-	}
-	r.result.OK = err == nil
 	return err
 }
 

@@ -16,8 +16,12 @@ const (
 	// meetEvery is how often a generator that waits for the others looks for them.
 	meetEvery = 100 * time.Millisecond
 	// meetTimeout is how long it does, which may be for a person to kill something.
-	meetTimeout = 15 * time.Minute
+	meetTimeout = 30 * time.Minute
+	// failedColumn has the error of a generator that has given up.
+	failedColumn = "failed"
 )
+
+var errOtherFailed = errors.New("another load generator has failed")
 
 // team is the load generators of one run, which may be on different machines. They
 // all go through the same steps, and wait for each other in a table of the cluster.
@@ -44,6 +48,22 @@ func (c *team) writes(d fleet.Device) bool {
 // pause is how long a generator waits between two looks for the others. Together they look no more often than 16 would.
 func (c *team) pause() time.Duration { return meetEvery * time.Duration(c.perWriter()) }
 
+func (c *team) post(ctx context.Context, meeting int, column string, value []byte) error {
+	return c.table.Apply(ctx, fmt.Appendf(nil, "%d/%04d", meeting, c.part), tern.Put(fleet.Family, []byte(column), 0, value))
+}
+
+// resign tells the others why this generator will not come, at the meeting where they are or at the next.
+func (c *team) resign(ctx context.Context, cause error) {
+	if c.parts == 1 || errors.Is(cause, errOtherFailed) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)
+	defer cancel()
+	for _, meeting := range []int{c.meetings, c.meetings + 1} {
+		_ = c.post(ctx, meeting, failedColumn, fmt.Appendf(nil, "part %d: %v", c.part, cause)) // Or else they wait in vain.
+	}
+}
+
 // meet waits until every generator has come this far, and returns what each brought.
 func meet[T any](ctx context.Context, c *team, mine T) (all []T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, meetTimeout)
@@ -53,21 +73,23 @@ func meet[T any](ctx context.Context, c *team, mine T) (all []T, err error) {
 		return nil, err
 	}
 	c.meetings++
-	prefix := fmt.Sprintf("%d/", c.meetings)
 	// The table may not have been made yet, or its server may just have been killed.
-	err = backoff.Until(ctx, func() error {
-		return c.table.Apply(ctx, fmt.Appendf(nil, "%s%04d", prefix, c.part), tern.Put(fleet.Family, nil, 0, value))
-	})
+	err = backoff.Until(ctx, func() error { return c.post(ctx, c.meetings, "", value) })
 	for ; err == nil; err = backoff.Sleep(ctx, c.pause()) {
 		all = nil
-		for row, failure := range c.table.Scan(ctx, tern.Prefix([]byte(prefix))) {
+		for row, failure := range c.table.Scan(ctx, tern.Prefix(fmt.Appendf(nil, "%d/", c.meetings))) {
+			if failure != nil {
+				break // The cluster may be down or overloaded.
+			}
 			var one T
-			if err = failure; err == nil {
-				err = json.Unmarshal(row.Cells[0].Value, &one)
+			if last := row.Cells[len(row.Cells)-1]; string(last.Qualifier) == failedColumn {
+				return nil, fmt.Errorf("%w: %s", errOtherFailed, last.Value)
+			} else if err := json.Unmarshal(last.Value, &one); err != nil {
+				return nil, err
 			}
 			all = append(all, one)
 		}
-		if err != nil || len(all) == c.parts {
+		if len(all) == c.parts {
 			break
 		}
 	}

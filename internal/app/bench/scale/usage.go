@@ -20,6 +20,9 @@ const (
 // nodesPerScraper spreads the scrapes out, as Prometheus does. Each takes milliseconds at both ends, so many at once would set the phase's p99.
 const nodesPerScraper = 250
 
+// scrapeTurn is how long a scraper waits for a node before it asks the next too, so that silent ones do not add up.
+const scrapeTurn = 20 * time.Millisecond
+
 // sample is a node's metrics at one moment.
 type sample struct {
 	at      time.Time
@@ -38,17 +41,28 @@ func (s sample) since(before sample, metric string) report.Figure {
 
 // sampleAll asks the nodes by HTTP, since they may be on other machines.
 func (r *run) sampleAll(ctx context.Context, nodes []local.Node) []sample {
-	return parallel.Map(1+len(nodes)/nodesPerScraper, nodes, func(n local.Node) sample {
+	asked := parallel.Map(1+len(nodes)/nodesPerScraper, nodes, func(n local.Node) func() sample {
 		if slices.Contains(r.killed, n.Name) {
-			return sample{}
+			return func() sample { return sample{} }
 		}
-		metrics := scrape(ctx, r.rig.Credentials, n.HTTP)
-		return sample{time.Now(), metrics}
+		answer := make(chan sample, 1)
+		go func() { metrics := scrape(ctx, r.rig.Credentials, n.HTTP); answer <- sample{time.Now(), metrics} }()
+		select {
+		case s := <-answer:
+			return func() sample { return s }
+		case <-time.After(scrapeTurn):
+			return func() sample { return <-answer }
+		}
 	})
+	samples := make([]sample, len(nodes))
+	for i, await := range asked {
+		samples[i] = await()
+	}
+	return samples
 }
 
 // watchNodes notes what the table servers and storage nodes use while a job runs. It leaves out those
-// that have been killed by the end. If any other does not answer, the sums are unmeasured, and not too low.
+// that have been killed by the end. It also leaves out, and counts, any others that do not answer.
 func (r *run) watchNodes(ctx context.Context, p *phaseResult, job scenario.Job) error {
 	nodes := append(r.rig.Manifest.WithRole(local.Server), r.rig.Manifest.WithRole(local.Store)...)
 	before := r.sampleAll(ctx, nodes)
@@ -58,6 +72,10 @@ func (r *run) watchNodes(ctx context.Context, p *phaseResult, job scenario.Job) 
 	p.ServerCores, p.StoreCores, p.SyncsPerS, p.RelayedPerS = 0, 0, 0, 0
 	for i, now := range r.sampleAll(ctx, nodes) {
 		if slices.Contains(r.killed, nodes[i].Name) {
+			continue
+		}
+		if len(now.metrics) == 0 || len(before[i].metrics) == 0 {
+			p.SilentNodes++
 			continue
 		}
 		cores := now.since(before[i], cpuMetric)

@@ -44,7 +44,7 @@ type slowRequest struct {
 
 func (s slowRequest) String() string {
 	return fmt.Sprintf("%v ms from %s: connected after %v, refused after %v %q; meanwhile a bare round trip took %v, and the generator lagged %v",
-		s.TookMs, s.Sent.Format("15:04:05.000"), s.ConnectedMs, s.RefusedMs, s.Refusal, s.RoundTripMs, s.LagMs)
+		s.TookMs, s.Sent.Format(clockTime), s.ConnectedMs, s.RefusedMs, s.Refusal, s.RoundTripMs, s.LagMs)
 }
 
 func slowest(requests []slowRequest) []slowRequest {
