@@ -91,11 +91,30 @@ func TestScaleThroughOutages(t *testing.T) {
 	}
 }
 
+func TestScaleThroughAListOfPhases(t *testing.T) {
+	inParallel(t)
+	const phases = " --phases steady:0.5,rate:1e7:0.3:10,hot-range:0.5:2000,backlog:0.5,machine,revive,audit,cold-start,hot-range:0.5:2000"
+	const sizes = " --trials=false --servers 3 --stores 6 --domains 3 --tablets 9 --rate 400 --batch 10 --writer-clients 2 --audit 0.5"
+	result := lastLine(t, output(t, tern(t, tinyScale+sizes+phases, "--dir", t.TempDir())))
+	wantPositive(t, result, "rows audit_s offered_per_s")
+	for key, n := range map[string]int{"phases": 8, "hot_ranges": 2, "backlogs": 1, "outages": 1, "cold_starts": 1} {
+		if list, _ := result[key].([]any); len(list) != n {
+			t.Fatalf("%s has %v", key, list)
+		}
+	}
+	wantPositive(t, result["hot_ranges"].([]any)[1].(map[string]any), "tablets")
+	wantPositive(t, result["backlogs"].([]any)[0].(map[string]any), "writers clients")
+	if result["ok"] != true || result["phase"] != "steady" {
+		t.Errorf("got %v", result)
+	}
+}
+
 func TestScaleRefusesFlagsThatCannotWork(t *testing.T) {
 	for _, flags := range []string{
 		"--api thrift", "--disturb flood", "--domains 2", "--writer-clients -1", "--writer-clients 3 --parts 2",
 		"--in-flight 0", "--parts 17", "--writer-clients 20 --parts 32", "--faults --disturb hiccups", "--disturb zone-down --api bigtable",
 		"--silent", "--silent --disturb stalls", "--stall 1s", "--stall 1h --disturb stalls", "--disturb moves --servers 1",
+		"--phases flood", "--phases backlog:1", "--phases zone --disturb outages", "--audit 0",
 	} {
 		out, err := tern(t, tinyScale+" "+flags).Output()
 		if message, _ := lastLine(t, string(out))["error"].(string); err == nil || !strings.Contains(message, strings.Fields(flags)[0]) {
