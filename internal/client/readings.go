@@ -232,7 +232,7 @@ func (r *relays) noteFailure(server *locate.Server, p *part, f *wire.ShareFailur
 	relay, m := r.memberAt(server), r.memberAt(p.server)
 	m.raiseEpoch(p.via.validity.BootID, f.AssignmentEpoch)
 	switch e := f.Error; {
-	case e.Forgotten || errs.Silent(e) && !e.Outcome:
+	case e.Forgotten || errs.Silent(e) && !e.Outcome && !f.Logging:
 		m.missedBy(relay)
 	case e.Overdue && f.AssignmentEpoch <= p.via.validity.AssignmentEpoch:
 		relay.relay.stale = true

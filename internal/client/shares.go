@@ -260,7 +260,7 @@ var errBesideMisrouted = errs.New(errs.Busy, "not applied, because the tablet of
 // failed acts on the answer to one copy. It reports whether another is to be sent. It needs the call's lock.
 func (x *exchange) failed(i int, f *wire.ShareFailure) (again bool) {
 	c, p := x.call, x.call.parts[i]
-	if f.Error.Overdue || errs.Silent(f.Error) {
+	if f.Error.Overdue || errs.Silent(f.Error) && !f.Logging {
 		c.queue.client.relays.noteSetback(p)
 	}
 	p.via.copies.Heard(once.AnswerOf(f.Error))

@@ -7,8 +7,8 @@ import (
 	"github.com/terntables/tern/internal/observe/metrics"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
-	"github.com/terntables/tern/internal/storage/wal"
 	"github.com/terntables/tern/internal/tabletserver/relay"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
 
 // handleRelaying lets the server be a relay until ctx ends, and take writes from one.
@@ -25,12 +25,10 @@ func (s *server) handleRelaying(ctx context.Context, calls *rpc.Server) {
 	})
 }
 
-func (s *server) writeShares(
-	ctx context.Context, delivery *wire.SharedWrite, chosen []bool, carry func(*wal.Carriage),
-) ([]wire.ShareFailure, wire.LogMark, error) {
+func (s *server) writeShares(ctx context.Context, delivery *wire.SharedWrite, chosen []bool, by tabletgroup.Relay) ([]wire.ShareFailure, wire.LogMark, error) {
 	tg, err := s.dataGroup(delivery.Table)
 	if err != nil {
 		return nil, wire.LogMark{}, err
 	}
-	return tg.WriteShares(ctx, delivery, chosen, carry)
+	return tg.WriteShares(ctx, delivery, chosen, by)
 }

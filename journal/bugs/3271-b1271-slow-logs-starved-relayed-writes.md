@@ -24,6 +24,12 @@ On real processes, with 0.6 s for each round trip to the storage nodes, all 880 
 The batches of the first 5 s still wait for up to 7 s, and fail if they have less. With 2,000 writers that time is 45 s.
 While the logs stay slow, each writer has connections to all its owners. It returns to the relays up to a minute after the fault's end.
 
-## What is left
+## The rest
 
-An independent test of this fix sent the same load from 100 clients, and most batches still failed: 284 of 300 with a deadline of 4 s, and 241 with 10 s. Before the fix all did. By reading, a client leaves its relay only after one unbroken spell of slow shares, and a gap of 5 s begins that anew. The relay still gives a delivery up after 500 ms. It has no expected failure.
+An independent test of this fix sent the same load from 100 clients, and most batches still failed: 284 of 300 with a deadline of 4 s, and 241 with 10 s. Before the fix all did. By reading, a client leaves its relay only after one unbroken spell of slow shares, and a gap of 5 s begins that anew.
+
+No writer could cure that, since the cause was in the delivery. Now an owner whose record is not durable after 250 ms answers the relay at once, and goes on waiting.
+The next delivery then comes in time, and the writers ask for the outcome with copies: [1781](../1781-an-owner-does-not-keep-its-relay-waiting.md).
+
+`sim.TestBugSlowLogsStarveWritersThatWriteSeldom` has 60 writers with a batch every 3 s. With logs of 0.6 s, 117 of 120 batches failed or took over 2 s. Now the longest takes under 1.8 s, and no writer leaves its relay.
+The first test now allows no failure from the first second on. The costs above no longer arise from slow logs.

@@ -130,9 +130,47 @@ func TestBugSlowLogsStarveRelayedWrites(t *testing.T) {
 				mend := toEach(st.stores, func(n *node) func() { return n.DelaySending(600 * time.Millisecond) })
 				results := st.steadily(50*time.Millisecond, 18*time.Second, deadline, st.batchOf("", 1000, 1))
 				mend()
-				st.requireWithin(results, max(10*time.Second-deadline, 0), deadline)
+				st.requireWithin(results, 0, deadline)
 				st.requireWithin(results, 8*time.Second, 3*time.Second)
 				st.requireRelayed()
+			})
+		})
+	}
+}
+
+// B1271. No writer has a second batch under way, so none has seen the trouble before.
+func TestBugSlowLogsStarveWritersThatWriteSeldom(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			onLargeStage(t, func(st *largeStage) {
+				const interval, writers = 50 * time.Millisecond, 60
+				batches, first := make([]func(context.Context, int) error, writers), len(st.clients)
+				for i := range batches {
+					writer, err := st.connectRelaying(st.within(serviceLimit), 1)
+					st.must(err)
+					own := largeStage{stage: st.stage, writer: writer}
+					st.must(own.writeAll("f", "first"))
+					batches[i] = own.batchOf("", 1000, 1)
+				}
+				hosts := st.clients[first:]
+				stop := st.Intercept(func(s world.Step) world.Fate {
+					if slices.Contains(hosts, s.Host) && (s.What == string(wire.Write) || s.What == string(wire.RelayWrite) && s.To != st.relays[0].Host) {
+						t.Errorf("a writer has left its relay: %v", s)
+					}
+					return world.Proceed
+				})
+				mend := toEach(st.stores, func(n *node) func() { return n.DelaySending(delay) })
+				results := st.steadily(interval, 2*writers*interval, 4*time.Second, func(ctx context.Context, n int) error { return batches[n%writers](ctx, n) })
+				all(mend, stop)()
+				st.requireWithin(results, 0, 2*delay+1250*time.Millisecond) // A share and its last copy each wait for a delivery, and the log may roll.
+				var rows []string
+				for n, r := range results {
+					if r.err == nil {
+						rows = append(rows, fmt.Sprint("A", n), fmt.Sprint("L", n))
+					}
+				}
+				st.blackout(nil)()
+				st.must(st.servesAll(rows, serviceLimit))
 			})
 		})
 	}

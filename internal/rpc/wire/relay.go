@@ -151,6 +151,8 @@ type ShareFailure struct {
 	Entry int `cbor:"3,keyasint,omitempty"`
 	// AssignmentEpoch, unless it is zero, is one that the owner has reached.
 	AssignmentEpoch uint64 `cbor:"4,keyasint,omitempty"`
+	// Logging says that this copy has reached its owner, whose log is slow. A later copy will be told the outcome.
+	Logging bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Arrival says that a tablet has come to a server. Like all locations it is a hint.

@@ -22,7 +22,7 @@ import (
 const Deliver = rpc.Method[wire.SharedWrite, Receipt]("relay.deliver")
 
 // carryingDeliver is the same call. If the request offers it, the owner may send a storerpc.Parcel before the Receipt.
-// The relay then tells it how many bytes each holder has acknowledged.
+// The relay then tells it how many bytes each holder has acknowledged. An owner whose log is slow sends a Receipt before the call ends.
 const carryingDeliver = rpc.Stream[wire.SharedWrite](Deliver)
 
 // maxDeliveries bounds those to one owner that wait or are in flight. Each flow has one of each, unless its shares fill that.
@@ -148,7 +148,7 @@ func (r *Relay) exchange(ctx context.Context, addr string, request *wire.SharedW
 		return nil, err
 	}
 	receipt := new(Receipt)
-	if !call.Ended() || codec.Unmarshal(message, receipt) != nil || len(receipt.Logged) != len(request.Shares) {
+	if codec.Unmarshal(message, receipt) != nil || len(receipt.Logged) != len(request.Shares) {
 		return nil, errs.New(errs.Unknown, "%s has sent a malformed receipt", addr)
 	}
 	return receipt, nil

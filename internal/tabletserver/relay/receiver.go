@@ -16,14 +16,18 @@ import (
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/storage/storerpc"
 	"github.com/terntables/tern/internal/storage/wal"
+	"github.com/terntables/tern/internal/tabletserver/tabletgroup"
 )
 
-// distrustFor keeps a relay that cannot reach the storage nodes from delaying more than a few beats in a hundred.
-const distrustFor = time.Second
+const (
+	// distrustFor keeps a relay that cannot reach the storage nodes from delaying more than a few beats in a hundred.
+	distrustFor = time.Second
+	// answerWithin is how long an owner keeps a relay waiting for its log. The shares behind the delivery then still come in time.
+	answerWithin = late.RelayWindow / 2
+)
 
 // Apply writes the chosen shares of a delivery, and returns once they are durable. It lists those of them that it has refused, in ascending order.
-// It calls carry if the relay is to carry their record.
-type Apply func(ctx context.Context, delivery *wire.SharedWrite, chosen []bool, carry func(*wal.Carriage)) ([]wire.ShareFailure, wire.LogMark, error)
+type Apply func(ctx context.Context, delivery *wire.SharedWrite, chosen []bool, by tabletgroup.Relay) ([]wire.ShareFailure, wire.LogMark, error)
 
 // Receiver is the owner's end.
 type Receiver struct {
@@ -41,15 +45,19 @@ type Receiver struct {
 func (r *Receiver) Handle(calls *rpc.Server) {
 	carryingDeliver.Handle(calls, func(ctx context.Context, request *wire.SharedWrite, relay *rpc.Peer) error {
 		request.Carries = request.Carries && r.Guard.Elapsed() >= time.Duration(r.distrustUntil.Load())
-		outcomes, err := r.receive(ctx, request, func(c *wal.Carriage) { c.End(r.entrust(&c.Parcel, relay)) })
+		outcomes, err := r.receive(ctx, request, relay)
 		if err != nil {
 			return err
 		}
-		outcomes.Moves, outcomes.NextMove = r.Arrivals.since(request.NextMove, 0)
-		relay.SendLast(codec.Marshal(&Receipt{ShareOutcomes: *outcomes, Reading: r.Guard.Read()}))
+		relay.SendLast(r.receipt(request, outcomes))
 		return nil
 	})
 	calls.ForClients(string(Deliver))
+}
+
+func (r *Receiver) receipt(request *wire.SharedWrite, outcomes *wire.ShareOutcomes) []byte {
+	outcomes.Moves, outcomes.NextMove = r.Arrivals.since(request.NextMove, 0)
+	return codec.Marshal(&Receipt{ShareOutcomes: *outcomes, Reading: r.Guard.Read()})
 }
 
 // Measure reports the receiver's metrics.
@@ -60,11 +68,13 @@ func (r *Receiver) Measure(report metrics.Report) {
 var (
 	errLastsTooLong = errs.New(errs.Invalid, "the terms of a share last too long")
 	errNoShare      = errs.New(errs.Unknown, "the share has the name of a write of another kind")
+	// errLogging is no refusal, so the writer keeps to the share's name.
+	errLogging = errs.From(errs.New(errs.Unknown, "the write waits for its server's log"))
 )
 
 // receive applies the shares that come for the first time, and recalls what became of the others.
-// It fails if the outcome of the first is unknown, and is then counted as a direct write would be.
-func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, carry func(*wal.Carriage)) (*wire.ShareOutcomes, error) {
+// It fails if the outcome of the first is unknown, and is then counted as a direct write would be. The relay is nil if the shares' writer has sent them itself.
+func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, relay *rpc.Peer) (*wire.ShareOutcomes, error) {
 	outcomes := &wire.ShareOutcomes{Logged: make(wire.LogMarks, len(request.Shares))}
 	first, now := make([]bool, len(request.Shares)), r.Guard.Read()
 	var repeated []int
@@ -80,24 +90,50 @@ func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, carry
 			repeated = append(repeated, i)
 		}
 	}
+	var by tabletgroup.Relay
+	answerBy := time.Now().Add(answerWithin)
+	if relay != nil {
+		by = tabletgroup.Relay{
+			Carry:   func(c *wal.Carriage) { c.End(r.entrust(&c.Parcel, relay)) },
+			WaitsTo: answerBy,
+			Release: func() { _ = relay.Send(r.receipt(request, r.soFar(ctx, request.Shares, first, repeated, outcomes))) }, // Copies will ask again.
+		}
+	}
 	if slices.Contains(first, true) {
-		if err := r.apply(ctx, request, first, carry, outcomes); err != nil {
+		if err := r.apply(ctx, request, first, by, outcomes); err != nil {
 			return nil, err
 		}
 	}
-	if len(repeated) > 0 { // Only now, or two deliveries could wait for each other.
-		r.recall(ctx, request.Shares, repeated, outcomes)
+	r.conclude(ctx, request.Shares, repeated, min(time.Until(answerBy), wire.RelayPulse), outcomes)
+	return outcomes, nil
+}
+
+// soFar returns the outcomes of a delivery whose record is not durable yet, given those of the shares that have been declined.
+func (r *Receiver) soFar(ctx context.Context, shares wire.Shares, first []bool, repeated []int, declined *wire.ShareOutcomes) *wire.ShareOutcomes {
+	outcomes := &wire.ShareOutcomes{Logged: make(wire.LogMarks, len(shares)), Failures: slices.Clone(declined.Failures)}
+	for i := range shares {
+		if first[i] {
+			outcomes.Failures = append(outcomes.Failures, wire.ShareFailure{Share: i, Error: errLogging, Logging: true})
+		}
+	}
+	r.conclude(ctx, shares, repeated, 0, outcomes)
+	return outcomes
+}
+
+// conclude adds the outcomes of the repeated shares. It comes after the others are in the log, or two deliveries could wait for each other.
+func (r *Receiver) conclude(ctx context.Context, shares wire.Shares, repeated []int, wait time.Duration, outcomes *wire.ShareOutcomes) {
+	if len(repeated) > 0 {
+		r.recall(ctx, shares, repeated, wait, outcomes)
 	}
 	slices.SortFunc(outcomes.Failures, func(a, b wire.ShareFailure) int { return a.Share - b.Share })
 	for i := range outcomes.Failures {
 		outcomes.Failures[i].AssignmentEpoch = r.Guard.Read().AssignmentEpoch
 	}
-	return outcomes, nil
 }
 
 // apply settles the names that have been claimed.
-func (r *Receiver) apply(ctx context.Context, request *wire.SharedWrite, first []bool, carry func(*wal.Carriage), outcomes *wire.ShareOutcomes) error {
-	refused, logged, err := r.Apply(ctx, request, first, carry)
+func (r *Receiver) apply(ctx context.Context, request *wire.SharedWrite, first []bool, by tabletgroup.Relay, outcomes *wire.ShareOutcomes) error {
+	refused, logged, err := r.Apply(ctx, request, first, by)
 	rows := 0
 	for i := range request.Shares {
 		switch name := request.Shares[i].Name; {
@@ -120,9 +156,9 @@ func (r *Receiver) apply(ctx context.Context, request *wire.SharedWrite, first [
 }
 
 // recall does not wait long for an earlier copy that is still at work, since the other shares' answers wait too.
-func (r *Receiver) recall(ctx context.Context, shares wire.Shares, repeated []int, outcomes *wire.ShareOutcomes) {
+func (r *Receiver) recall(ctx context.Context, shares wire.Shares, repeated []int, wait time.Duration, outcomes *wire.ShareOutcomes) {
 	admit.Of(ctx).Pause()
-	ctx, cancel := context.WithTimeout(ctx, wire.RelayPulse)
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	for _, i := range repeated {
 		switch done, err := r.Names.Await(ctx, shares[i].Name); {

@@ -52,14 +52,33 @@ func refuseIf(shares []share, fails func(*share) error) (found bool) {
 	return found
 }
 
+// Relay is what a write does for the relay that has delivered it. The zero value stands for none.
+type Relay struct {
+	// Carry is called if the delivery offers to carry the record and the log accepts. It must end the carriage.
+	Carry func(*wal.Carriage)
+	// Release is called if the record is not durable by WaitsTo. The write then goes on waiting.
+	Release func()
+	WaitsTo time.Time
+}
+
+// awaitOrRelease returns once a record is durable, or the relay has been released.
+func (by Relay) awaitOrRelease(log *wal.Writer, pos ids.Position) {
+	if by.Release == nil || log.Durable() >= pos {
+		return
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), by.WaitsTo)
+	defer cancel()
+	if log.Wait(ctx, pos) != nil && ctx.Err() != nil {
+		by.Release()
+	}
+}
+
 // WriteShares applies the chosen shares of a relay's delivery as one record, and returns once that is durable.
 //
 // They are different writers', so none may hold up the others. A share is refused whole if any of its entries
 // would fail or wait, or if its terms fail.
-//
-// If the relay offers to carry the record and the log accepts, carry is called, which must end the carriage.
 func (tg *Group) WriteShares(
-	ctx context.Context, delivery *wire.SharedWrite, chosen []bool, carry func(*wal.Carriage),
+	ctx context.Context, delivery *wire.SharedWrite, chosen []bool, by Relay,
 ) (refused []wire.ShareFailure, logged wire.LogMark, _ error) {
 	came := tg.Late.Elapsed()
 	w := newWrite(tg)
@@ -95,10 +114,10 @@ func (tg *Group) WriteShares(
 	}
 	pos, err := w.commitShares(shares, came, carriage)
 	if carriage.Wanted() {
-		carry(carriage)
+		by.Carry(carriage)
 	}
 	if pos != 0 {
-		err = tg.awaitDurable(ctx, pos, true, w.cells.Size())
+		err = tg.awaitDurableFor(ctx, by, pos, true, w.cells.Size())
 	}
 	if err != nil {
 		return nil, logged, err

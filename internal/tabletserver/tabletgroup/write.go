@@ -176,6 +176,10 @@ func (w *write) fingerprint(e *entry) uint64 {
 // awaitDurable waits until the records up to pos are durable, and it is proven that
 // the group was not fenced. If the caller wrote one of them, of so many bytes, that is the proof.
 func (tg *Group) awaitDurable(ctx context.Context, pos ids.Position, wrote bool, bytes int) error {
+	return tg.awaitDurableFor(ctx, Relay{}, pos, wrote, bytes)
+}
+
+func (tg *Group) awaitDurableFor(ctx context.Context, by Relay, pos ids.Position, wrote bool, bytes int) error {
 	trace := slowlog.Of(ctx)
 	trace.Spent("apply")
 	defer trace.Spent("log")
@@ -184,6 +188,7 @@ func (tg *Group) awaitDurable(ctx context.Context, pos ids.Position, wrote bool,
 		return tg.commits.AwaitConfirmed(ctx, pos)
 	}
 	admit.Of(ctx).Logged(bytes)
+	by.awaitOrRelease(tg.Log, pos)
 	err := tg.commits.AwaitDurable(ctx, pos)
 	if err == nil {
 		tg.maintenance.Committed()

@@ -586,6 +586,11 @@ var mutants = []mutant{
 		[]string{relayedDoubt},
 	},
 	{
+		"call a share refused that waits for a slow log", "internal/tabletserver/relay/receiver.go",
+		`errs.Unknown, "the write waits`, `errs.Busy, "the write waits`,
+		[]string{"TestBugSlowLogsStarveWritersThatWriteSeldom"},
+	},
+	{
 		"apply every copy of a share", "internal/tabletserver/relay/receiver.go",
 		"repeated = append(repeated, i)", "first[i] = true",
 		[]string{"TestALateCopyOfAShareDoesNothing"},
