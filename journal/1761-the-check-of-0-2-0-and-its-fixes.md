@@ -22,7 +22,7 @@ Seed 170001, parts 1 and 7 with streams, on e2af362d: four servers on 14 cores, 
 
 | broken | evidence | cause |
 | --- | --- | --- |
-| **P7, P28** (K97) | One scan by a Go client got "no such table" after 4.6 s. The masters had been recovered from the leader's folder 26 s before it began. The table had then been dropped and made again, with an ID of the new generation, 7 s before. A server had been cut off from all but the clients for 3 s, and had just been fenced. The leader's log has no later drop. | Not found, and not repeated. Nobody has tried an earlier program, so it may be new. Begin with what a server that is cut off answers for a table ID that it has not heard of. |
+| **P7, P28** (K97) | One scan by a Go client got "no such table" after 4.6 s. The masters had been recovered from the leader's folder 26 s before it began. The table had then been dropped and made again, with an ID of the new generation, 7 s before. A server had been cut off from all but the clients for 3 s, and had just been fenced. The leader's log has no later drop. | Probably [B1280](bugs/3280-b1280-a-pulse-tied-a-scan-to-a-dropped-table.md), which was found later. |
 | P10, P21, P35 | All in "a surge, in which a server freezes". The probe had not passed after a minute, 11 calls returned over 2 s late, and cells were read about 3 s after they had expired. | Not found. Seeds 140001 and 140002 had the like. |
 
 The bugs' scripts ran on the other cores for the first part of it. Of the 56 for B1101 to B1149, 49 passed, six showed B1103, B1140, B1141, B1145 and B1146, and B1104's could not reach its case. One of B1103's two passed, which is chance.

@@ -54,7 +54,11 @@ func (s *scan) receive(l *subScan) error {
 			}
 			return err
 		}
-		s.tablets, _ = l.tablets, l.pass.leave(l.watch.ctx, nil)
+		_ = l.pass.leave(l.watch.ctx, nil)
+		if len(s.chunk.Parts) == 0 && !s.chunk.Last { // A pulse, which even a replaced server may send for a table that is long gone.
+			continue
+		}
+		s.tablets = l.tablets
 		s.table.client.directory.Read(s.chunk.Logged)
 		for _, part := range s.chunk.Parts {
 			if err := s.give(part.Block.bytes, part.From, part.To); err != nil {

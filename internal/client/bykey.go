@@ -155,7 +155,7 @@ func (r *keyedRead) fetch(ctx context.Context, memory *charge.Buffer) error {
 // attempt asks for the rows that have not been, as far as their servers are known. It returns how much their answers hold.
 func (r *keyedRead) attempt(ctx context.Context) (bytes int, err error) {
 	m, err := r.table.open(ctx)
-	if err != nil || r.tablets != nil && m.Table() != r.tablets.Table() { // The scan says that it was dropped.
+	if err != nil || r.tablets != nil && m.Table() != r.tablets.Table() { // The scan finds out which is the later.
 		return 0, err
 	}
 	asks := r.deal(ctx, m)

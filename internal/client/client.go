@@ -164,6 +164,11 @@ func (t *Table) unlessDropped(m *locate.Map, err error) error {
 	if !errs.Is(err, errs.NotFound) {
 		return err
 	}
+	return t.forget(m)
+}
+
+// forget has the next attempt ask which table has the name, and returns the refusal of this one.
+func (t *Table) forget(m *locate.Map) error {
 	t.client.maps.CompareAndDelete(t.name, m)
 	return errs.New(errs.NotServing, "table %q has been dropped", t.name)
 }
@@ -176,4 +181,22 @@ func (t *Table) find(ctx context.Context, at locate.Place) (*locate.Map, locate.
 	}
 	tablet, err := m.Find(ctx, at)
 	return m, tablet, t.unlessDropped(m, err)
+}
+
+// findIn is find for a read that keeps to one table: that of a map, unless it is nil. The map must have brought a confirmed
+// answer since the read began. Only then does a later table prove that the name has been without one meanwhile.
+func (t *Table) findIn(ctx context.Context, kept *locate.Map, at locate.Place) (*locate.Map, locate.Tablet, error) {
+	m, tablet, err := t.find(ctx, at)
+	switch {
+	case m == nil || kept == nil || m.Table() == kept.Table():
+	case m.Table() > kept.Table():
+		err = t.errDroppedDuringRead()
+	default: // Some node has named an earlier table, from a memory that lags.
+		err = t.forget(m)
+	}
+	return m, tablet, err
+}
+
+func (t *Table) errDroppedDuringRead() error {
+	return errs.New(errs.NotFound, "table %q was dropped while it was being read", t.name)
 }

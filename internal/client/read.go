@@ -116,7 +116,7 @@ type scanState struct {
 	multiGet bool
 	began    time.Time
 
-	tablets *locate.Map // Fixed once an answer has come: a scan is of one table.
+	tablets *locate.Map // Fixed once cells, or the end of an answer, have come: a scan is of one table.
 	rest    *keys.Range // Every key before it has been dealt with. Nil if none is left.
 	rows    int64       // Given, counting one that is open. Kept only if there is a limit.
 	open    bool        // lastRow has been given, and is not known to be whole.
@@ -244,10 +244,7 @@ func (s *scan) nextSubScan(ctx context.Context) (*subScan, error) {
 		s.ahead = s.ahead[1:]
 		return l, nil
 	}
-	m, tablet, err := s.table.find(ctx, start)
-	if m != nil && s.tablets != nil && m.Table() != s.tablets.Table() {
-		err = errs.New(errs.NotFound, "table %q was dropped during the scan", s.table.name)
-	}
+	m, tablet, err := s.table.findIn(ctx, s.tablets, start)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/terntables/tern/internal/model/block"
 	"github.com/terntables/tern/internal/model/cell"
 	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/rpc/wire/wiretest"
 )
@@ -235,6 +236,32 @@ func TestAScanDoesNotRunOnIntoANewTableOfTheSameName(t *testing.T) {
 		}
 		if _, err := table.Read(t.Context(), client.Query{Ranges: keys.Set{{}}}, new(recorder)); !errs.Is(err, errs.NotFound) {
 			t.Errorf("got %v, want NotFound", err)
+		}
+	})
+}
+
+// B1281. A client forgets a table that it has tried to drop, and a node may name a table from a memory that lags.
+func TestBugANodeThatNamesAnEarlierTableEndsNoScan(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *wiretest.Cluster, table *client.Table) {
+		earlier := c.ID()
+		c.Recreate("m")
+		fill(c)
+		var forgotten, named atomic.Bool
+		c.Sending = func(string, *wire.Chunk) error {
+			if !forgotten.Swap(true) && table.Client().DropTable(t.Context(), wiretest.Table) == nil {
+				t.Error("the drop was meant to be refused")
+			}
+			return nil
+		}
+		c.Describing = func(request *wire.TableName, described *schema.Table) {
+			if request.Lately && forgotten.Load() && !named.Swap(true) {
+				described.ID = earlier
+			}
+		}
+		all := client.Query{Ranges: keys.Set{{}}}
+		wantRows(t, table, all, expected(all))
+		if !named.Load() {
+			t.Error("no node was asked for the table again")
 		}
 	})
 }

@@ -38,7 +38,7 @@ type scatter struct {
 	// take adds a reply, whose outcomes are for the pieces. Its error ends the reduction.
 	take func([]piece, *wire.ReduceReply) error
 
-	tablets  *locate.Map // Fixed once a reply has come: a reduction is of one table.
+	tablets  *locate.Map // Fixed once some rows have been dealt with: a reduction is of one table.
 	unrouted []piece
 	owners   map[ownerKey]*owner
 	order    []*owner // The same, so that a simulation repeats itself.
@@ -120,10 +120,8 @@ func (s *scatter) route(ctx context.Context) error {
 		p := s.unrouted[0]
 		at := s.place(p)
 		if to == nil || !at.In(tablet) {
-			m, found, err := s.table.find(ctx, at)
-			if m != nil && s.replaced(m) {
-				return s.errDropped()
-			} else if err != nil {
+			m, found, err := s.table.findIn(ctx, s.tablets, at)
+			if err != nil {
 				return err
 			}
 			key := ownerKey{m, found.Server}
@@ -141,14 +139,6 @@ func (s *scatter) route(ctx context.Context) error {
 		s.routed++
 	}
 	return nil
-}
-
-func (s *scatter) replaced(m *locate.Map) bool {
-	return s.tablets != nil && m.Table() != s.tablets.Table()
-}
-
-func (s *scatter) errDropped() error {
-	return errs.New(errs.NotFound, "table %q was dropped while it was being read", s.table.name)
 }
 
 // send shares out each server's queue among the calls that it has room for. Every server gets one before any gets two.
@@ -247,10 +237,12 @@ func (s *scatter) settle(ctx context.Context, call *scatterCall) (setback, err e
 			s.unrouted, setback = append(s.unrouted, p), errs.New(errs.NotServing, "%s does not serve the rows' tablet just now", o.server.Addr)
 			continue
 		}
-		if s.replaced(o.tablets) {
-			return nil, s.errDropped()
+		if len(outcomes[i].Cuts) == 0 { // Those are only advice, which even a replaced server may give.
+			if s.tablets != nil && o.tablets.Table() != s.tablets.Table() {
+				return nil, s.table.errDroppedDuringRead()
+			}
+			s.tablets, s.retry = o.tablets, retry{}
 		}
-		s.tablets, s.retry = o.tablets, retry{}
 		for _, rest := range outcomes[i].Left(p.Range) {
 			if rest.Empty() || !p.Covers(rest) || p.Equal(rest) {
 				return nil, errs.New(errs.Corrupt, "%s left %v to do of %v", o.server.Addr, rest, p.Range)

@@ -31,7 +31,7 @@ type instanceServer struct {
 
 // namer is a Host that has an instances.Taken.
 type namer interface {
-	Names() (own string, others wire.Instances)
+	Names() (own string, others wire.Instances, _ error)
 }
 
 // inProject returns the instances that have been given a name or a table. An open cluster takes endless others.
@@ -41,7 +41,10 @@ func (s *instanceServer) inProject(ctx context.Context, project string) ([]schem
 	}
 	own, others := "", wire.Instances{Any: true}
 	if host, ok := s.host.(namer); ok {
-		own, others = host.Names()
+		var err error
+		if own, others, err = host.Names(); err != nil {
+			return nil, err
+		}
 	}
 	tables, err := s.client.ListTables(ctx)
 	return translate.InstancesIn(project, own, others, tables), err

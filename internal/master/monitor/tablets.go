@@ -41,11 +41,10 @@ type Slice struct {
 
 // Tablets answers GetTablets. Unlike the other views it asks the cluster, about one page of tablets.
 func (w *Watcher) Tablets(ctx context.Context, q *Query) (*Tablets, error) {
-	s, _, err := w.seen(q)
-	if err != nil {
+	if _, _, err := w.seen(q); err != nil {
 		return nil, err
 	}
-	table, err := s.tableID(q.Table)
+	table, err := w.tableID(ctx, q.Table)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/model/keys"
 	"github.com/terntables/tern/internal/observe/event"
 	"github.com/terntables/tern/internal/observe/heat"
@@ -106,13 +107,13 @@ func (w *Watcher) Overview(_ context.Context, q *Query) (*Overview, error) {
 	return o, nil
 }
 
-func (s *sight) tableID(name string) (ids.Table, error) {
-	for id, known := range s.tables {
-		if known == name {
-			return id, nil
-		}
+// tableID asks etcd, since the table may have been made since the last look.
+func (w *Watcher) tableID(ctx context.Context, name string) (ids.Table, error) {
+	if name == catalog.Table().Name {
+		return ids.Catalog, nil
 	}
-	return 0, errs.New(errs.NotFound, "there is no table %.128q", name)
+	table, err := w.Term.Table(ctx, name)
+	return table.ID, err
 }
 
 // Heat is a heat.Map.
@@ -132,14 +133,14 @@ type Place struct {
 }
 
 // Heat answers GetHeat.
-func (w *Watcher) Heat(_ context.Context, q *Query) (*Heat, error) {
+func (w *Watcher) Heat(ctx context.Context, q *Query) (*Heat, error) {
 	s, past, err := w.seen(q)
 	if err != nil {
 		return nil, err
 	}
 	var within keys.Range
 	if q.Table != "" {
-		id, err := s.tableID(q.Table)
+		id, err := w.tableID(ctx, q.Table)
 		if err != nil {
 			return nil, err
 		}

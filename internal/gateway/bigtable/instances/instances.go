@@ -32,9 +32,10 @@ type Taken struct {
 	last      atomic.Pointer[reading]
 }
 
-// reading is what one Read gave, or else Lately.
+// reading is what one Read gave.
 type reading struct {
 	wire.Instances
+	err   error
 	began time.Time
 }
 
@@ -45,8 +46,11 @@ func (s *Taken) KnowsInstance(instance schema.Instance) bool {
 
 // CheckInstance reads the names again before it refuses one, so a name works as soon as it has been added.
 func (s *Taken) CheckInstance(instance schema.Instance) error {
-	if s.KnowsInstance(instance) || s.since(time.Now()).Takes(instance, s.Own) {
+	if s.KnowsInstance(instance) {
 		return nil
+	}
+	if now := s.since(time.Now()); now.err != nil || now.Takes(instance, s.Own) {
+		return now.err
 	}
 	// Not NotFound, which a caller would take to be about its table. The message leaves out Own, or a stray caller might be given that.
 	return errs.New(errs.Precondition, "the cluster at this address does not take calls for %s: check the address. "+
@@ -54,8 +58,9 @@ func (s *Taken) CheckInstance(instance schema.Instance) error {
 }
 
 // Names returns the ID of the cluster's own instance, and which others it takes now.
-func (s *Taken) Names() (own string, others wire.Instances) {
-	return s.Own, s.since(time.Now()).Instances
+func (s *Taken) Names() (own string, others wire.Instances, _ error) {
+	now := s.since(time.Now())
+	return s.Own, now.Instances, now.err
 }
 
 // since returns a reading that began at a time or later.
@@ -80,9 +85,9 @@ func (s *Taken) reread() {
 	defer cancel()
 	instances, err := s.Read(ctx)
 	if err != nil {
-		instances = s.Lately()
+		err = errs.New(errs.Unreachable, "this gateway cannot ask the masters which instances the cluster takes: %v", err)
 	}
-	s.last.Store(&reading{instances, began})
+	s.last.Store(&reading{instances, err, began})
 }
 
 // Check asks check about each instance in a request. It leaves a malformed name to the handler, which says what is wrong with it.

@@ -40,8 +40,17 @@ func TestARefusalRestsOnAFreshReadingAndStrayCallersCauseFew(t *testing.T) {
 			t.Error("a name was refused just after it had been added")
 		}
 		time.Sleep(time.Millisecond)
-		if failure = errors.New("etcd is down"); !refuses("projects/p/instances/other") || refuses("projects/p/instances/own") {
-			t.Error("without etcd, the gateway does not go by what it last heard")
+		failure = errors.New("etcd is down")
+		if err := s.CheckInstance("projects/p/instances/own"); err != nil {
+			t.Errorf("without etcd, a name that the gateway knows gives %v", err)
+		}
+		for _, name := range []schema.Instance{"projects/p/instances/other", "projects/p/instances/fleet"} { // B1282: it cannot tell these apart.
+			if err := s.CheckInstance(name); !errs.KindOf(err).Retryable() {
+				t.Errorf("without etcd, %s gives %v, and should be refused for the moment", name, err)
+			}
+		}
+		if _, _, err := s.Names(); err == nil {
+			t.Error("without etcd, the names are listed")
 		}
 	})
 }

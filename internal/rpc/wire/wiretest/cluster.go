@@ -51,6 +51,8 @@ type Cluster struct {
 	Sending func(addr string, chunk *wire.Chunk) error
 	// Forward, if set, names the server that a tablet is said to have gone to.
 	Forward func(addr string) string
+	// Describing may change each answer to wire.Describe.
+	Describing func(*wire.TableName, *schema.Table)
 	// Locating runs before each look-up in the catalog.
 	Locating func()
 	// RelayRefusal, if set, makes Servers a group, whose relays refuse every write with it.
@@ -269,7 +271,11 @@ func (c *Cluster) server(addr string) *rpc.Server {
 		if r.Name != Table {
 			return nil, errs.New(errs.NotFound, "no table %q", r.Name)
 		}
-		return &schema.Table{ID: c.ID(), Name: Table}, nil
+		table := &schema.Table{ID: c.ID(), Name: Table}
+		if c.Describing != nil {
+			c.Describing(r, table)
+		}
+		return table, nil
 	})
 	handle(c, s, addr, wire.Locate, c.locate)
 	handle(c, s, addr, wire.Forward, func(*wire.Location) (*wire.Owner, error) {
