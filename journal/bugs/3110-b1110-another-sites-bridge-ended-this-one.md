@@ -11,7 +11,7 @@ A bridge that finds another holder pings its broker, and its round waits for tha
 ## Fix
 
 The reader then keeps up to 128 MiB of packets undecoded, until it finds the answer. If there are more, the bridge drops the connection and connects again, and does not exit. The error names the other broker first, and advises `--standby` only for the very same one.
-To tell brokers apart by their host would break a standby behind a local proxy. A standby that is given another broker's address still never subscribes: it cannot ask for the session without taking it.
+To tell brokers apart by their host would break a standby behind a local proxy.
 
 ## Test
 
@@ -20,3 +20,11 @@ To tell brokers apart by their host would break a standby behind a local proxy. 
 ## Cost
 
 Up to twice that memory, for as long as it takes to write those messages.
+
+## The standby at another broker
+
+That fix left a standby waiting for ever if another site's bridge had the same `--broker`. It now leaves [a mark at its broker](../1775-a-standby-marks-its-broker.md), and waits only for a holder that finds it.
+`ingest.TestBugAStandbyWaitsOnlyForABridgeAtItsOwnBroker` shows that, with two real brokers behind one address. It also kills one site's holder while the other site's goes on signing, which used to keep the standby from ever taking over.
+
+**What is left:** a broker that refuses, ignores or forgets a further client ID takes no mark. Its standby warns, and goes by the address as before.
+`TestAStandbyLosesNothingAtABrokerThatIgnoresClientIDs` shows that the marks do no harm there.

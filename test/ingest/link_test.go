@@ -1,12 +1,15 @@
 package ingest
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/terntables/tern/internal/base/testkit"
 )
@@ -17,6 +20,7 @@ type link struct {
 	mu    sync.Mutex
 	to    *mqttBroker
 	conns []net.Conn
+	users map[string]*mqttBroker // If it is not nil, it takes the place of to.
 }
 
 func newLink(t *testing.T, to *mqttBroker) *link {
@@ -35,11 +39,18 @@ func newLink(t *testing.T, to *mqttBroker) *link {
 func (l *link) carry(near net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	far, err := net.Dial("tcp", l.to.addr)
+	to, hello := l.to, new(bytes.Buffer)
+	if l.users != nil {
+		if packet, err := packets.ReadPacket(io.TeeReader(near, hello)); err == nil {
+			to = l.users[packet.Content.(*packets.Connect).Username]
+		}
+	}
+	far, err := net.Dial("tcp", to.addr)
 	if err != nil {
 		_ = near.Close()
 		return
 	}
+	_, _ = hello.WriteTo(far) // The copy fails too.
 	l.conns = append(l.conns, near)
 	for from, to := range map[net.Conn]net.Conn{near: far, far: near} {
 		go func() {
@@ -47,6 +58,12 @@ func (l *link) carry(near net.Conn) {
 			_ = to.Close()
 		}()
 	}
+}
+
+func (l *link) routeByUser(users map[string]*mqttBroker) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.users = users
 }
 
 // reset ends all connections, and leads the next to a broker.

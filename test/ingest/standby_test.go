@@ -158,3 +158,43 @@ func TestMQTTBridgesThatStandByLoseNothingThroughFaults(t *testing.T) {
 	load.stop()
 	r.awaitAll(f, int(load.confirmed.Load()))
 }
+
+// B1110. Each site has its own broker at one address, as with localhost. The link leads each bridge's connections to its site's.
+func TestBugAStandbyWaitsOnlyForABridgeAtItsOwnBroker(t *testing.T) {
+	t.Parallel()
+	north, south, r := startMosquitto(t, "", ""), startMosquitto(t, "", ""), newSmallRig(t)
+	shared := newLink(t, north)
+	shared.routeByUser(map[string]*mqttBroker{"north": north, "south": south})
+	at := func(site string) runningBridge {
+		return r.bridge("%s", shared.command("--topic fleet/+ --standby --username "+site))
+	}
+	northern, southern := at("north"), at("south")
+	if southern.says(standingBy) {
+		t.Fatal("a bridge stands by for one at another broker")
+	}
+	r.send(north.publisher(), "truck", 10, "x")
+	r.send(south.publisher(), "van", 10, "x")
+	southern.until("both brokers' messages are written", func() bool { return r.having("x") == 20 })
+
+	t.Log("the southern bridge gets a standby and is killed, while the northern one goes on signing for their address")
+	standby := at("south")
+	contains(t, standby.output(), standingBy)
+	southern.Kill()
+	r.send(south.publisher(), "bus", 10, "x")
+	standby.until("the standby has taken over", func() bool { return r.having("x") == 30 })
+	testkit.Equal(t, "the northern bridge's connections", strings.Count(northern.output(), "connected to"), 1)
+}
+
+// Such a broker takes a standby's mark for the session itself.
+func TestAStandbyLosesNothingAtABrokerThatIgnoresClientIDs(t *testing.T) {
+	t.Parallel()
+	open := testkit.Addr(t)
+	mosquitto, r := startMosquitto(t, "", "use_username_as_clientid true\n"+listenerAt(open)), newSmallRig(t)
+	command, publish := mosquitto.command()+" --standby --username tern", (&mqttBroker{broker{process: mosquitto.process, addr: open}}).publisher()
+	holder := r.bridge("%s", command)
+	standby := r.bridge("%s", command)
+	contains(t, standby.output(), standingBy, "it ignores the client ID")
+	holder.Kill()
+	r.send(publish, "truck", 10, "x")
+	standby.until("the standby has taken over", func() bool { return r.having("x") == 10 })
+}

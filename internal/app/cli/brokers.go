@@ -171,7 +171,7 @@ In a topic filter, {name} stands for + and makes that level a field. @topic is t
 			name += "-" + digest(append([]string{""}, m.Filters...)...)
 			var err error
 			m.Session, err = b.OpenSession(ctx, bridge.SessionOptions{
-				Name: cmp.Or(*clientID, name), IsDefault: *clientID == "", Broker: m.Addr, Standby: *standby, IsRemoved: m.IsRemoved,
+				Name: cmp.Or(*clientID, name), IsDefault: *clientID == "", Broker: m.Addr, Standby: *standby, Marks: m, IsRemoved: m.IsRemoved,
 			})
 			if err != nil {
 				return nil, err

@@ -67,11 +67,13 @@ func (s *Session) readStamp(ctx context.Context, stamp Stamp) (stampState, error
 	case !spent && !seen:
 		return unseen, err
 	case !spent:
+		s.trail.firsts[stamp] = string(first)
 		return unspent, nil
 	case !seen:
 		return spentBeforeTrail, nil
 	}
 	if row, err = table.Get(ctx, first, keysOnly); err != nil || len(row.Cells) > 0 {
+		s.trail.firsts[stamp] = string(first)
 		return spentOnTrail, err
 	}
 	return spentBeforeTrail, nil
@@ -80,7 +82,7 @@ func (s *Session) readStamp(ctx context.Context, stamp Stamp) (stampState, error
 // noteStamps adds what a message changes, whose footprint goes to a row of the trail.
 func (s *Session) noteStamps(d Delivery, trailRow string, changes *tern.Batch) {
 	if s.trail.stamps[d.Stamp] == unseen {
-		s.trail.stamps[d.Stamp] = unspent
+		s.trail.stamps[d.Stamp], s.trail.firsts[d.Stamp] = unspent, trailRow
 		changes.Add(s.keyOf(d.Stamp), tern.DeleteRow(), tern.Put(wire.SessionFamily, firstColumn, 0, []byte(trailRow)))
 	}
 	if d.Revives && s.trail.stamps[d.Stamp] == unspent {

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 
@@ -10,12 +11,11 @@ import (
 	"github.com/terntables/tern/test/clustertest"
 )
 
-// B1111. The trail no longer has the backlog's first message, so a spent stamp would make dead letters of the rest.
-func TestBugAStampThatComesAgainOnItsConnectionShowsNoOldQueue(t *testing.T) {
+func openTestSession(t *testing.T) *Session {
 	ctx := t.Context()
 	client, err := tern.Connect(ctx, clustertest.Start(t, clustertest.Options{}).Seeds()...)
 	testkit.Check(t, err)
-	defer client.Close()
+	t.Cleanup(client.Close)
 	testkit.Check(t, client.CreateTable(ctx, tern.Schema{Name: "t", Families: []tern.Family{{Name: "f"}}}))
 	m, err := mapping.New("{id}", "time", "", mapping.Times{})
 	testkit.Check(t, err)
@@ -23,12 +23,18 @@ func TestBugAStampThatComesAgainOnItsConnectionShowsNoOldQueue(t *testing.T) {
 	testkit.Check(t, err)
 	s, err := b.OpenSession(ctx, SessionOptions{Name: "s"})
 	testkit.Check(t, err)
+	return s
+}
+
+// B1111. The trail no longer has the backlog's first message, so a spent stamp would make dead letters of the rest.
+func TestBugAStampThatComesAgainOnItsConnectionShowsNoOldQueue(t *testing.T) {
+	ctx, s := t.Context(), openTestSession(t)
 	seemsOld := func(d Delivery) bool {
 		r := roundOf(t, new(Bridge), "a", nil)
 		r[0].Messages[0].Delivery = d
 		testkit.Check(t, s.recall(ctx, r))
 		testkit.Check(t, s.remember(ctx, r))
-		testkit.Check(t, client.DropRows(ctx, s.table, tern.Prefix([]byte(trailsPrefix))))
+		testkit.Check(t, s.bridge.Client.DropRows(ctx, s.table, tern.Prefix([]byte(trailsPrefix))))
 		return r[0].done[0]
 	}
 	const backlog, live Stamp = 1, 2
@@ -76,4 +82,35 @@ func TestBugARecordedRoundKeepsTheOrderOfAMessageThatComesTwice(t *testing.T) {
 		}
 		testkit.Equal(t, "those of "+c.sent+" that are not written, after "+c.recorded, old, c.old)
 	}
+}
+
+// B1111. The backlog takes longer than the trail lasts, and the connection ends just after another topic has overtaken it.
+func TestBugALongBacklogThatIsOvertakenAsItsConnectionEndsIsWritten(t *testing.T) {
+	ctx, s := t.Context(), openTestSession(t)
+	const backlog, live Stamp = 1, 2
+	table, trail, minutes := s.bridge.Client.Table(s.table), trailOf(s.Name), 0
+	settle := func(key string, d Delivery) (seemsOld bool) {
+		r := roundOf(t, new(Bridge), key, nil)
+		r[0].Messages[0].Delivery = d
+		testkit.Check(t, s.recall(ctx, r))
+		testkit.Check(t, s.rememberIn(ctx, r, fmt.Sprintf("%s%04d", trail, minutes)))
+		minutes++
+		return r[0].done[0]
+	}
+	for i := range 2 * trailRows {
+		testkit.Equal(t, "whether the backlog seems old", settle("a", Delivery{Stamp: backlog, Resumes: i == 0}), false)
+	}
+	settle("b", Delivery{Stamp: live, Current: true, Spends: []Stamp{backlog}})
+	settle("c", Delivery{Stamp: live, Resumes: true})
+	testkit.Equal(t, "whether its rest seems old", settle("d", Delivery{Stamp: backlog}), false)
+	testkit.Equal(t, "whether its start seems old, at a broker that has gone back", settle("a", Delivery{Stamp: backlog, Resumes: true}), true)
+	for i := range trailRows + 1 {
+		settle("e", Delivery{Stamp: live + 1 + Stamp(i), Current: true})
+	}
+	rows := 0
+	for _, err := range table.Scan(ctx, tern.Prefix([]byte(trail))) {
+		testkit.Check(t, err)
+		rows++
+	}
+	testkit.Equal(t, "the trail's rows once the backlog is long past", rows, trailRows+1)
 }

@@ -59,6 +59,7 @@ type Source struct {
 	isInStep      atomic.Bool
 	running       sync.WaitGroup
 	awaitsCluster atomic.Bool
+	hasWaited     atomic.Bool // For another bridge, which is no fault of the broker's or the cluster's.
 	lastFailure   atomic.Pointer[error]
 
 	errorLog, qosLog rate.Sometimes
@@ -82,13 +83,19 @@ func Open(ctx context.Context, o Options) (*Source, error) {
 	s.running.Go(func() { s.stayConnected(life) })
 	if s.Session != nil {
 		s.running.Go(func() { stop(s.Keep(life)) })
+		s.running.Go(func() { s.SignForStandbys(life) })
 	}
-	select {
-	case <-started:
-		return s, nil
-	case <-s.done:
-	case <-ctx.Done():
-	case <-time.After(bridge.StartTimeout):
+	for again := true; again; {
+		select {
+		case <-started:
+			return s, nil
+		case <-s.done:
+			again = false
+		case <-ctx.Done():
+			again = false
+		case <-time.After(bridge.StartTimeout):
+			again = s.hasWaited.Swap(false)
+		}
 	}
 	blameless := s.awaitsCluster.Load()
 	if s.Close(); blameless {
