@@ -16,7 +16,7 @@ To write all later files again would cost years of history for one bad line.
 
 ## Test
 
-`transfer.TestBugAMendedFileUndoesLaterOnes`, `transfer.TestAFileThatWasUnderWayBeginsAgainOnlyIfAnEarlierOneMayHaveReplacedItsCells`.
+`transfer.TestBugAMendedFileUndoesLaterOnes`, `transfer.TestAFileIsRepairedOnlyIfAnEarlierOneMayHaveReplacedItsCells`.
 
 ## Cost
 

@@ -22,3 +22,11 @@ The only cure that we see is to refuse the data client's `mutate_row` too, which
 ## Cost
 
 Such additions must move to `MutateRows`, even if the program has turned the retry off.
+
+## A second attempt at the rest
+
+Both clients of google-cloud-bigtable 2.52.0 sent one addition from one process to a server that printed its calls. The requests and all headers were the same bytes.
+Only the deadlines differed, with 20 s for the data client and 60 for the generated one. With `timeout=20`, which keeps the retry, nothing did. Neither sends an idempotency token.
+
+So the generated client's retry is the same call as the data client's second addition, which must count. No gateway can be right in both cases. A rule on the deadline would only make the bug rarer, and would refuse a data client with a longer timeout.
+To refuse both would break the programs that follow the manual. It stays open.

@@ -20,6 +20,10 @@ So does a header that begins with `key,timestamp`, under `--escaped`, which is h
 
 Another file with that header and `--escaped` needs its last line end too. The error says so.
 
-## What is left
+## Without `--escaped`
 
-An independent test of the fix cut a wide export that has no escapes, and imported it without `--escaped`. Half a value is stored. Editors and spreadsheets save files with just that header and no last line end, and those must import. Only a mark in the export could tell the two apart. `TestBugACutWideCSVWithoutEscapedStoresHalfAValue` is expected to fail.
+An independent test of the fix cut a wide export that has no escapes, and imported it without `--escaped`. Half a value was stored. Editors and spreadsheets save files with just that header and no last line end, and those must import.
+It seemed that only a new mark in the export could tell the two apart. But each line has one already: a timestamp with exactly six decimals and `Z`. A last line that begins so now needs its line end, also in the files of earlier versions.
+A cut before the comma after the timestamp leaves too few fields, and is a bad line. `TestBugAWideCSVThatIsCutAnywhereInALineStoresNoneOfItWithoutEscaped` cuts at every byte.
+
+Another program's file with that header and that spelling needs its last line end too. The error says so.

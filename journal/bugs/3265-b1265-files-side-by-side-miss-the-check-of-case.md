@@ -10,12 +10,13 @@ After the first, eight files run side by side, and each reads the table's column
 
 ## Fix
 
-None yet. The files should share the columns that they add, in their order.
+Before a file adds a column that it has not seen in the table, it waits for the earlier files to end, and reads the table's columns again. So it sees what a command of its own would.
+To share the added columns in memory would have needed the same wait for their order, and a second source of columns.
 
 ## Test
 
-`transfer.TestBugFilesSideBySideAddColumnsThatDifferOnlyInCase` is expected to fail.
+`transfer.TestBugFilesSideBySideAddNoColumnsThatDifferOnlyInCase`.
 
 ## Cost
 
-None.
+A file with a column that the table's first and last rows lack does not run beside the earlier ones. `--keep-case` or `--lower-case` spares it that.

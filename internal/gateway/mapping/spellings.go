@@ -32,7 +32,10 @@ const (
 // spellings names columns. What the table has never changes a name: it only shows that one is in doubt.
 type spellings struct {
 	chosen Case
+	read   func() (columns, error)
 	sample func() (columns, error) // Nil if names are not compared with the table's.
+	// resample, unless it is nil, is asked about a column that sample lacks.
+	resample func() (columns, error)
 }
 
 // columns has some qualifiers, by their lower case.
@@ -42,18 +45,30 @@ type columns map[string][]string
 // It must come before the first record, at which it reads the table. If that fails, as with a token that may only write, rows with capitals have a note.
 // The read is made through persist, which may repeat it. A repeat gets twice the time of the longest try, since a token's limit or large rows can make it slow.
 func (m *Mapping) CompareWith(ctx context.Context, table *tern.Table, family string, persist func(read func() error) error) {
-	if m.spellings.sample = nil; m.spellings.chosen == ByFormat {
-		m.spellings.sample = sync.OnceValues(func() (found columns, err error) {
-			timeout := sampleTimeout
-			err = persist(func() (err error) {
-				began := time.Now()
-				found, err = sampleColumns(ctx, table, family, timeout)
-				timeout = max(timeout, 2*time.Since(began))
-				return err
-			})
-			return found, err
+	m.spellings.read = func() (found columns, err error) {
+		timeout := sampleTimeout
+		err = persist(func() (err error) {
+			began := time.Now()
+			found, err = sampleColumns(ctx, table, family, timeout)
+			timeout = max(timeout, 2*time.Since(began))
+			return err
 		})
+		return found, err
 	}
+	if m.spellings.sample = nil; m.spellings.chosen == ByFormat {
+		m.spellings.sample = sync.OnceValues(m.spellings.read)
+	}
+}
+
+// Follow is for records that come after others, which may still be adding columns. Before the mapping adds one of its own,
+// it calls await, and reads the table again. It must come after CompareWith, and before the first record.
+func (m *Mapping) Follow(await func() error) {
+	m.spellings.resample = sync.OnceValues(func() (columns, error) {
+		if err := await(); err != nil {
+			return nil, err
+		}
+		return m.spellings.read()
+	})
 }
 
 func sampleColumns(ctx context.Context, table *tern.Table, family string, timeout time.Duration) (columns, error) {
@@ -94,6 +109,11 @@ func (m *Mapping) HeaderName(name []byte) []byte {
 // check refuses a new column beside one that may or may not be the same field's.
 func (s *spellings) check(l *layout, name, lower string, fields map[string]int) error {
 	inTable, err := s.sample()
+	if err == nil && s.resample != nil && !slices.Contains(inTable[lower], name) {
+		if later, err := s.resample(); err == nil && len(later[lower]) > 0 {
+			inTable = later
+		}
+	}
 	if err != nil && name != lower {
 		l.note = err.Error()
 	}

@@ -16,6 +16,8 @@ type extent struct {
 	Chosen bool `json:"chosen,omitzero"`
 	// Reserved is the latest run that reserved any of those.
 	Reserved int `json:"reserved,omitzero"`
+	// Listed is the run from which on all that it has written is in its list of cells. It is zero if Tern 0.2.0 wrote the last.
+	Listed int `json:"listed,omitzero"`
 }
 
 // add takes the good lines. It changes no bytes that a copy of x has.
@@ -41,8 +43,12 @@ func (x *extent) add(e *entries) {
 // trace is what a file has written, and the number of the last run that wrote any of it.
 type trace struct {
 	extent
-	run int
+	run   int
+	cells string // The name of its list of cells.
 }
+
+// isListedAfter reports whether the file's list has all that it has written after some run.
+func (x *trace) isListedAfter(run int) bool { return x.Listed > 0 && x.Listed <= run+1 }
 
 // outranks reports whether a file may have replaced or hidden the cells of a later one, which began in some run.
 func (x *trace) outranks(y *extent, began int) bool {

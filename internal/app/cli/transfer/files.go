@@ -26,7 +26,7 @@ import (
 // Files imports several files as if one after another, so that of two values for a cell and timestamp the later file's wins.
 //
 // Each file has an Import with a progress file of its own. A file that is finished is first added to a list, and only then
-// loses its progress. So no run that resumes writes it again, which could give its cells a second version, unless it has been overtaken.
+// loses its progress. So no run that resumes writes it again, which could give its cells a second version, or undo a correction.
 type Files struct {
 	Job   // Its Format is unused. The names of all the progress files begin with its ProgressFile.
 	Paths []string
@@ -46,7 +46,8 @@ type Files struct {
 	listing  sync.Mutex // Is held to judge a file and add it to the list.
 	finished map[string]finishedFile
 	run      int
-	dropped  int // As in checkpoint.
+	dropped  int       // As in checkpoint.
+	replaced cellIndex // Only the repair that runs uses it.
 }
 
 // finishedFile is a line of the list. A later one for the same path replaces it.
@@ -62,6 +63,8 @@ type finishedFile struct {
 	// These are the runs that wrote its first line and its last.
 	Began int `json:"began,omitzero"`
 	Ended int `json:"ended,omitzero"`
+	// Repaired is the last run that has written again what earlier files had replaced.
+	Repaired int `json:"repaired,omitzero"`
 	// Spare is set if it failed. A file that has never been finished has a line only for this, with a Size of -1.
 	Spare spare `json:"spare,omitzero"`
 }
@@ -117,12 +120,13 @@ func (fl *Files) Run(ctx context.Context) error {
 	if err := fl.open(ctx); err != nil {
 		return err
 	}
+	defer fl.replaced.close()
 	var open []*turn // Those of the last files that have been begun.
 	var passed, cells int64
-	stoppedAt, traces := -1, make([]trace, len(paths))
+	stoppedAt, lastWritten, traces := -1, fl.lastWritten(paths), make([]trace, len(paths))
 	for next, first := 0, 0; ; first++ {
 		for ; next < len(paths) && len(open) < filesAtOnce && stoppedAt < 0 && (next == 0 || first > 0); next++ {
-			open = append(open, fl.begin(ctx, paths[next], newTurn(slices.Clone(open), fl.run, fl.dropped, traces[:next+1])))
+			open = append(open, fl.begin(ctx, paths[next], newTurn(slices.Clone(open), fl.run, traces[:next+1], next < lastWritten)))
 		}
 		if len(open) == 0 {
 			break
@@ -155,6 +159,9 @@ func (fl *Files) Run(ctx context.Context) error {
 	if n := fl.Failed.Load(); n > 0 {
 		return fl.end(fmt.Errorf("%d of %d files are not wholly imported: mend them", n, len(paths)))
 	}
+	for _, path := range slices.AppendSeq(paths, maps.Keys(fl.finished)) {
+		_ = os.Remove(fl.cellsOf(path)) // Most have none.
+	}
 	return cmp.Or(fl.end(nil), os.Remove(fl.list.Name()))
 }
 
@@ -165,7 +172,10 @@ func (fl *Files) begin(ctx context.Context, path string, t *turn) *turn {
 		t.err = fl.importFile(ctx, path, t)
 		t.halts = t.err != nil && (ctx.Err() != nil || isOfCluster(t.err) || errors.Is(t.err, errHalted))
 		if t.err != nil && !t.halts {
-			_ = fl.keepPlace(ctx, t) // Without a spare, the mended file has the later ones written again.
+			_ = fl.keepPlace(ctx, t) // Without a spare, the mended file has the later ones repaired.
+		}
+		if t.cellList != nil {
+			_ = t.cellList.file.Close() // It is synced.
 		}
 		t.earlier = nil
 	}()
@@ -269,6 +279,7 @@ func (fl *Files) open(ctx context.Context) error {
 	if !fl.Resume {
 		for _, path := range fl.Paths {
 			_ = os.Remove(fl.progressOf(path)) // Of a job that was given up. If it stays, the file's import says so.
+			_ = os.Remove(fl.cellsOf(path))
 		}
 	}
 	if err := cmp.Or(fl.list.Truncate(int64(len(lines))), fl.list.Sync()); err != nil {
@@ -282,7 +293,7 @@ func (fl *Files) importFile(ctx context.Context, path string, t *turn) error {
 	if !found {
 		earlier = finishedFile{Path: []byte(absolute(path)), Size: -1}
 	}
-	t.listed, t.spare, *t.trace = earlier, earlier.Spare, trace{earlier.Written, earlier.Ended}
+	t.listed, t.spare, *t.trace = earlier, earlier.Spare, trace{earlier.Written, earlier.Ended, fl.cellsOf(path)}
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -299,25 +310,19 @@ func (fl *Files) importFile(ctx context.Context, path string, t *turn) error {
 	}
 	this.Flags = im.flags()
 	unchanged := earlier.Size == this.Size && earlier.Modified == this.Modified
-	if err = earlier.checkFlags(this.Flags, fl.ProgressFile); err == nil && unchanged {
-		var again bool
-		again, err = t.overtaken(ctx, &earlier.Written, earlier.Began)
-		unchanged = !again
-	}
-	if err != nil {
+	if err := earlier.checkFlags(this.Flags, fl.ProgressFile); err != nil {
 		t.timed = !earlier.Written.Chosen
 		return err
 	}
-	if unchanged && earlier.Amiss == "" {
-		_ = os.Remove(fl.progressOf(path)) // A kill may have left it.
-		t.skipped = true
-		return nil
-	}
 	job := im.job()
-	if unchanged && earlier.Job == job {
-		_ = os.Remove(fl.progressOf(path))
+	if unchanged && (earlier.Amiss == "" || earlier.Job == job) {
+		_ = os.Remove(fl.progressOf(path)) // A kill may have left it.
 		t.timed = !earlier.Written.Chosen
-		return fmt.Errorf("an earlier run said: %s. To import it again, change or touch it", earlier.Amiss)
+		if err = fl.repairIfOvertaken(ctx, path, file, t); err == nil && earlier.Amiss != "" {
+			err = fmt.Errorf("an earlier run said: %s. To import it again, change or touch it", earlier.Amiss)
+		}
+		t.skipped = err == nil
+		return err
 	}
 	if earlier.Written.First != nil && earlier.Began < fl.dropped {
 		t.timed = !earlier.Written.Chosen
@@ -329,9 +334,7 @@ func (fl *Files) importFile(ctx context.Context, path string, t *turn) error {
 		if err := t.awaitAll(ctx); err != nil { // Timestamps that the imports choose must rise from file to file.
 			return err
 		}
-		if slices.ContainsFunc(t.before, func(other trace) bool { return other.Reserved > t.spare.Run }) {
-			t.spare = spare{}
-		}
+		t.dropStaleSpare()
 	}
 	var amiss error
 	im.finish = func() error {
@@ -355,6 +358,8 @@ func (fl *Files) importFile(ctx context.Context, path string, t *turn) error {
 		err = fmt.Errorf("%w (%s)", err, im.ProgressFile)
 	} else if errors.Is(err, errTooOld) {
 		t.spare = spare{}
+	} else if err == nil {
+		err = fl.repairIfOvertaken(ctx, path, file, t)
 	}
 	return cmp.Or(err, amiss)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,15 +17,16 @@ import (
 // fileSet is readings in several files, which are imported again and again.
 type fileSet struct {
 	rig
-	files    Job
-	paths    []string
-	times    mapping.Times
-	force    bool
-	failures string // Of the last run.
+	files     Job
+	paths     []string
+	times     mapping.Times
+	timeField string
+	force     bool
+	failures  string // Of the last run.
 }
 
 func newFileSet(t *testing.T, lines ...string) *fileSet {
-	s, dir := &fileSet{rig: newRig(t)}, t.TempDir()
+	s, dir := &fileSet{rig: newRig(t), timeField: "time"}, t.TempDir()
 	for i, text := range lines {
 		s.paths = append(s.paths, filepath.Join(dir, fmt.Sprint(i)))
 		s.write(i, text)
@@ -41,10 +43,11 @@ func (s *fileSet) run() error {
 	s.failures, s.files.ProgressFile = "", FilesProgress(s.paths[0], "t")
 	fl := &Files{Job: s.files, Paths: s.paths, Force: s.force, OnFailure: func(_ string, why error) { s.failures += why.Error() }}
 	fl.Begin = func(string) (*Import, error) {
-		m, err := mapping.New("{id}", "time", "f", s.times)
+		m, err := mapping.New("{id}", s.timeField, "f", s.times)
 		return &Import{
 			Job:      Job{Table: "t", Format: s.files.Format},
-			Readings: &Readings{Mapping: m}, Times: s.times, OnNote: func(string) {}, OnBad: func(int64, int64, error) {},
+			Readings: &Readings{Mapping: m}, Times: s.times, Timestamp: tern.ServerTime,
+			OnNote: func(string) {}, OnBad: func(int64, int64, error) {},
 		}, err
 	}
 	fl.Judge = func(_ string, im *Import) error {
@@ -82,11 +85,11 @@ func TestBugAFinishedFileIsNotWrittenAgainAfterADrop(t *testing.T) {
 	s := newFileSet(t, "a,1,2,3,4\n", "b,1800000000s,1\nc,1800000000s,1\n")
 	s.mustFailWith("bad lines")
 	testkit.Check(t, s.client.DropRows(t.Context(), "t", tern.Prefix([]byte("b"))))
-	s.write(0, "a,1800000000s,1\nd,1800000000s,1\n")
+	s.write(0, "a,1800000000s,1\nc,1800000000s,0\nd,1800000000s,1\n")
 	for _, s.force = range []bool{true, false} {
 		s.mustFailWith("could bring dropped rows back")
 	}
-	testkit.Equal(t, "the cells", fmt.Sprint(s.cells("t")), "[a f:v@1800000000000000=1 c f:v@1800000000000000=1 d f:v@1800000000000000=1]")
+	testkit.Equal(t, "the cells", fmt.Sprint(s.cells("t")), "[a f:v@1800000000000000=1 c f:v@1800000000000000=0 d f:v@1800000000000000=1]")
 }
 
 // B1256.
@@ -122,25 +125,133 @@ func TestBugFilesThatHaveLostTheirFirstAreToldWhereTheirProgressIs(t *testing.T)
 	s.mustFailWith("add --progress-file " + kept)
 }
 
-func TestBugAFinishedFileThatIsWrittenAgainUndoesADelete(t *testing.T) {
-	s := newFileSet(t, "a,1,2,3,4\n", "b,1800000000s,1\n")
+// B1256.
+func TestBugADropDoesNotFailAFinishedFileThatHasLostNoCell(t *testing.T) {
+	s := newFileSet(t, "a,1,2,3,4\n", "b,1800000000s,1\nc,1800000000s,1\n")
 	s.mustFailWith("bad lines")
-	testkit.Check(t, s.client.Table("t").Apply(t.Context(), []byte("b"), tern.DeleteRow()))
-	s.write(0, "a,1800000000s,1\nc,1800000000s,1\n")
+	testkit.Check(t, s.client.DropRows(t.Context(), "t", tern.Prefix([]byte("b"))))
+	s.write(0, "a,1800000000s,1\nd,1800000000s,1\n")
+	s.force = true
 	testkit.Check(t, s.run())
-	if cells := s.cells("t"); len(cells) != 2 {
-		testkit.KnownBug(t, 1256)("the table has %q", cells)
+	testkit.Equal(t, "the cells", fmt.Sprint(s.cells("t")), "[a f:v@1800000000000000=1 c f:v@1800000000000000=1 d f:v@1800000000000000=1]")
+}
+
+// B1256. The model is each column's newest value. A file that is mended writes its own cells, which get the values of the last file
+// in the table that has them. All others keep the deletes and corrections that are made between the runs.
+func TestBugAMendedFileUndoesNoChangeOfACellThatItLacks(t *testing.T) {
+	for _, timeField := range []string{"time", mapping.NoTime} {
+		t.Run(timeField, func(t *testing.T) {
+			const files, rows = 10, 12
+			s, dice := newFileSet(t, make([]string, files)...), testkit.Rand(t)
+			s.timeField = timeField
+			texts, cells, isWritten := make([]string, files), make([][]string, files), make([]bool, files)
+			for i := range files {
+				for _, row := range dice.Perm(rows)[:5] {
+					column := dice.IntN(2)
+					texts[i] += fmt.Sprintf("k%d,1800000000s,%s\n", row, []string{fmt.Sprint(i, ","), fmt.Sprint(",", i)}[column])
+					cells[i] = append(cells[i], fmt.Sprintf("k%d %c", row, "vw"[column]))
+				}
+			}
+			model, table := map[string]string{}, s.client.Table("t")
+			mend := func(i int) {
+				testkit.Check(t, os.WriteFile(s.paths[i], []byte("id,time,v,w\n"+texts[i]), 0o600))
+				isWritten[i] = true
+				for later := i; later < files; later++ {
+					for _, c := range cells[later] {
+						if isWritten[later] && slices.Contains(cells[i], c) {
+							model[c] = fmt.Sprint(later)
+						}
+					}
+				}
+			}
+			s.paths = append(s.paths, "missing") // So every run can be resumed.
+			for i := range files {
+				mend(i)
+			}
+			for range 8 {
+				s.mustFailWith("1 of 11 files")
+				got := map[string]string{}
+				for c, err := range table.ScanCells(t.Context(), tern.All(), tern.Where(tern.Chain(tern.QualifierMatches("[vw]"), tern.Newest(1)))) {
+					testkit.Check(t, err)
+					got[fmt.Sprintf("%s %s", c.Key, c.Qualifier)] = string(c.Value)
+				}
+				testkit.Equal(t, "the newest values", fmt.Sprint(got), fmt.Sprint(model))
+				deleted, corrected := fmt.Sprint("k", dice.IntN(rows)), fmt.Sprint("k", dice.IntN(rows))
+				testkit.Check(t, table.Apply(t.Context(), []byte(deleted), tern.DeleteRow()))
+				delete(model, deleted+" v")
+				delete(model, deleted+" w")
+				correction := []tern.Mutation{tern.DeleteColumn("f", []byte("v")), tern.Put("f", []byte("v"), 1800000000000000, []byte("corrected"))}
+				if timeField == mapping.NoTime {
+					correction[1] = tern.Put("f", []byte("v"), 1000, []byte("corrected"))
+				}
+				testkit.Check(t, table.Apply(t.Context(), []byte(corrected), correction...))
+				model[corrected+" v"] = "corrected"
+				i := dice.IntN(files)
+				texts[i] += "\n"
+				mend(i)
+			}
+		})
 	}
 }
 
-// The second and third file are read side by side, so neither finds the other's column in the table.
-func TestBugFilesSideBySideAddColumnsThatDifferOnlyInCase(t *testing.T) {
+// B1256. The mended file's list of cells outlasts both the run that wrote them, and the text that had them.
+func TestBugAFileIsRepairedThoughTheRunThatReplacedItsCellStopped(t *testing.T) {
+	s := newFileSet(t, "a,1,2,3,4\n", "b,1800000000s,1\nc,1800000000s,1\n")
+	s.mustFailWith("bad lines")
+	testkit.Check(t, s.client.Table("t").Apply(t.Context(), []byte("c"), tern.DeleteRow()))
+	s.write(0, "b,1800000000s,0\n")
+	testkit.Check(t, os.Rename(s.paths[1], s.paths[1]+".away"))
+	s.mustFailWith("no such file")
+	testkit.Check(t, os.Rename(s.paths[1]+".away", s.paths[1]))
+	s.write(0, "a,1800000000s,00\n")
+	testkit.Check(t, s.run())
+	testkit.Equal(t, "the cells", fmt.Sprint(s.cells("t")), "[a f:v@1800000000000000=00 b f:v@1800000000000000=1]")
+	left, err := os.ReadDir(filepath.Dir(s.paths[0]))
+	testkit.Check(t, err)
+	testkit.Equal(t, "the files that are left", len(left), 2)
+}
+
+// As after a run of Tern 0.2.0, which kept no lists.
+func TestAFileIsWrittenAgainWholeIfAnEarlierOneHasNoListOfCells(t *testing.T) {
+	s := newFileSet(t, "a,1,2,3,4\n", "b,1800000000s,1\n")
+	s.mustFailWith("bad lines")
+	s.write(0, "b,1800000000s,0\n")
+	testkit.Check(t, os.Rename(s.paths[1], s.paths[1]+".away"))
+	s.mustFailWith("no such file")
+	testkit.Check(t, os.Rename(s.paths[1]+".away", s.paths[1]))
+	testkit.Check(t, os.Remove((&Files{Job: s.files}).cellsOf(s.paths[0])))
+	testkit.Check(t, s.run())
+	testkit.Equal(t, "the cells", fmt.Sprint(s.cells("t")), "[b f:v@1800000000000000=1]")
+}
+
+func TestAnIndexOfCellsKeepsTheLastRunsAsItGrows(t *testing.T) {
+	var index cellIndex
+	defer index.close()
+	dice, dir, model := testkit.Rand(t), t.TempDir(), map[uint64]int{}
+	var files []trace
+	for i := range 20 {
+		files = append(files, trace{cells: filepath.Join(dir, fmt.Sprint(i))})
+		list, err := openCellList(files[i].cells)
+		testkit.Check(t, err)
+		for range dice.IntN(1 + i*i) {
+			hash, run := uint64(dice.IntN(2000)), 1+dice.IntN(5)
+			list.add(writtenCell{hash: hash}, run)
+			model[hash] = max(model[hash], run)
+		}
+		testkit.Check(t, errors.Join(list.sync(), list.file.Close(), index.extend(t.Context(), files)))
+		for hash := range uint64(2000) {
+			testkit.Equal(t, "a cell's last run", index.lastRun(hash), model[hash])
+		}
+	}
+}
+
+// B1265. The second and third file are read side by side.
+func TestBugFilesSideBySideAddNoColumnsThatDifferOnlyInCase(t *testing.T) {
 	s := newFileSet(t, "", "", "")
 	s.files.Format = JSONLines
 	for i, column := range []string{"fuel", "Speed", "speed"} {
 		testkit.Check(t, os.WriteFile(s.paths[i], fmt.Appendf(nil, `{"id":"k%d","time":"1800000000s",%q:1}`, i, column), 0o600))
 	}
-	if err := s.run(); err == nil {
-		testkit.KnownBug(t, 1265)("the table has %q", s.cells("t"))
-	}
+	s.mustFailWith("bad lines")
+	testkit.Equal(t, "the cells", fmt.Sprint(s.cells("t")), "[k0 f:fuel@1800000000000000=1 k1 f:Speed@1800000000000000=1]")
 }

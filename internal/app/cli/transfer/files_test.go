@@ -225,27 +225,26 @@ func TestBugAMendedFileUndoesLaterOnes(t *testing.T) {
 	}
 }
 
-func TestAFileThatWasUnderWayBeginsAgainOnlyIfAnEarlierOneMayHaveReplacedItsCells(t *testing.T) {
+func TestAFileIsRepairedOnlyIfAnEarlierOneMayHaveReplacedItsCells(t *testing.T) {
 	written := extent{First: []byte("b"), Last: []byte("d"), From: 10, Until: 20}
 	for name, c := range map[string]struct {
 		earlier trace
 		chosen  bool
 		again   bool
 	}{
-		"a later run":           {trace{extent{First: []byte("d"), Last: []byte("e"), From: 19, Until: 30}, 2}, false, true},
-		"the same run":          {trace{written, 1}, false, false},
-		"other keys":            {trace{extent{First: []byte("e"), Last: []byte("e"), From: 10, Until: 20}, 2}, false, false},
-		"other times":           {trace{extent{First: []byte("b"), Last: []byte("d"), From: 20, Until: 30}, 2}, false, false},
-		"no cells":              {trace{extent{}, 2}, false, false},
-		"timestamps of a run's": {trace{written, 2}, true, false},
-		"newer timestamps":      {trace{extent{First: []byte("d"), Last: []byte("e"), Reserved: 2}, 2}, true, true},
+		"a later run":           {trace{extent: extent{First: []byte("d"), Last: []byte("e"), From: 19, Until: 30}, run: 2}, false, true},
+		"the same run":          {trace{extent: written, run: 1}, false, false},
+		"other keys":            {trace{extent: extent{First: []byte("e"), Last: []byte("e"), From: 10, Until: 20}, run: 2}, false, false},
+		"other times":           {trace{extent: extent{First: []byte("b"), Last: []byte("d"), From: 20, Until: 30}, run: 2}, false, false},
+		"no cells":              {trace{extent: extent{}, run: 2}, false, false},
+		"timestamps of a run's": {trace{extent: written, run: 2}, true, false},
+		"newer timestamps":      {trace{extent: extent{First: []byte("d"), Last: []byte("e"), Reserved: 2}, run: 2}, true, true},
 	} {
-		saved := checkpoint{Bytes: 100, CRC: 7, Cells: 5, Run: 1, Written: written}
+		own := written
 		if c.chosen {
-			saved.Written = extent{First: written.First, Last: written.Last, Chosen: true}
+			own = extent{First: written.First, Last: written.Last, Chosen: true}
 		}
-		testkit.Check(t, newTurn(nil, 2, 0, []trace{c.earlier, {}}).resume(t.Context(), &saved, 0, false))
-		testkit.Equal(t, name, fmt.Sprint(saved.Bytes, saved.CRC, saved.Cells, saved.Run), map[bool]string{true: "0 0 0 2", false: "100 7 5 1"}[c.again])
+		testkit.Equal(t, name, c.earlier.outranks(&own, 1), c.again)
 	}
 }
 

@@ -179,7 +179,7 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	}
 	earlier.Began = cmp.Or(earlier.Began, im.clock.now())
 	im.keepTo(earlier.TableID)
-	if err := cmp.Or(im.checkDrops(ctx, &earlier), im.turn.resume(ctx, &earlier, im.firstTimestamp(), im.mayChoose())); err != nil {
+	if err := cmp.Or(im.checkDrops(ctx, &earlier), im.turn.resume(&earlier, im.mayChoose())); err != nil {
 		return err
 	}
 	reading, stopReading := outlast(ctx, readGrace)
@@ -312,6 +312,10 @@ func (im *Import) prepare(ctx context.Context, text *cutter, timestamp tern.Time
 			return nil, blank, err
 		}
 		blank.mapping.CompareWith(ctx, im.Client.Table(im.Table), family.Name, func(read func() error) error { return read() })
+		if t := im.turn; t != nil && len(t.earlier) > 0 {
+			earlier := t.earlier
+			blank.mapping.Follow(func() error { return awaitEnds(ctx, earlier) })
+		}
 		blank.readingsFamily = blank.families.Find([]byte(family.Name))
 	}
 	parse, err := im.parser(text, blank, im.OnNote)
@@ -334,7 +338,8 @@ func (im *Import) parser(text *cutter, blank entries, note func(string)) (parser
 		return nil, err
 	}
 	text.dialect = h.dialect
-	text.exported = text.exported || im.Escapes == Escaped && h.at[keyField] == 0 && h.at[timestampField] == 1 // As in a wide export.
+	text.mayBeWide = h.at[keyField] == 0 && h.at[timestampField] == 1
+	text.exported = text.exported || text.mayBeWide && im.Escapes == Escaped
 	return h.parse, nil
 }
 

@@ -46,6 +46,8 @@ type cutter struct {
 	pipe bool
 	// exported says that it has had the header of an export or a series. Tern ends every line, so a last one without its end has been cut.
 	exported bool
+	// mayBeWide says that it has had a header like a wide export's. Other programs' files have that too, but seldom its timestamps.
+	mayBeWide bool
 	// Once interrupt has ended, the end of the input is not believed: the same signal may
 	// have stopped its producer in the middle of a line. Once reading has, no more is read.
 	interrupt, reading context.Context
@@ -112,6 +114,9 @@ func (c *cutter) nextEnd(from int) (end int, found bool) {
 		}
 	}
 	if c.pipe || c.exported || !errors.Is(c.err, io.EOF) || from == len(c.pending) {
+		return 0, false
+	}
+	if c.mayBeWide && wideLineStart.Match(c.pending[from:]) {
 		return 0, false
 	}
 	if c.line < len(c.pending) { // The last line has no line end.

@@ -44,6 +44,7 @@ type Repeats struct {
 type fingerprint struct {
 	column, value uint64 // Hashes.
 	timestamp     tern.Timestamp
+	from, to      int32 // Its mutations, among its line's.
 }
 
 // ledger lists the cells that an import has written, to find the repeats among them at the end, however far apart they are.

@@ -85,6 +85,9 @@ func (r *course) release(ctx context.Context) error {
 		if err := r.await(ctx, c.timestamp, c.restamp(saved.Reserved)); err != nil {
 			return err
 		}
+		if err := r.turn.beforeWriting(&c.entries); err != nil {
+			return err
+		}
 		r.writer.add(&c.entries, true)
 	}
 	*b = batch{}

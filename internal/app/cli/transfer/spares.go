@@ -13,7 +13,7 @@ import (
 const leastSpareMicros = 10_000
 
 // spare is timestamps that are kept for a file which has failed, before those of the next. With them its cells are the older,
-// though it is mended later. If they do not suffice, the later files that it overlaps are written again.
+// though it is mended later. If they do not suffice, the later files are repaired.
 type spare struct {
 	From   int64 `json:"from"`
 	Micros int64 `json:"micros"`

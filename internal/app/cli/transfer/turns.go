@@ -3,7 +3,6 @@ package transfer
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 
 	"github.com/terntables/tern"
@@ -16,18 +15,13 @@ const (
 	turnRows = 200_000
 )
 
-var (
-	errHalted              = errors.New("an earlier file has stopped the import")
-	errOvertakenAndDropped = errors.New("an earlier file has been written after it, and won if the two have the same cell. " +
-		"It is not written again, since that could bring dropped rows back: if they do, import it by itself, and repeat the drops")
-)
+var errHalted = errors.New("an earlier file has stopped the import")
 
 // turn is a file's place among those that are being imported. It writes a row only once each earlier file has ended, or is known
 // to lack that row. So the order of the files holds for every row, even if they are killed and resumed.
 type turn struct {
 	earlier []*turn
 	run     int
-	dropped int     // As in checkpoint.
 	before  []trace // Of all the earlier files. Each is set before its turn has ended.
 	trace   *trace
 	began   int          // The run in which the file's first line was written.
@@ -35,6 +29,10 @@ type turn struct {
 	spare   spare        // What is left of the one that is listed.
 	used    int64        // How many timestamps it has reserved.
 	timed   bool         // It is known to need none.
+
+	overtakes bool      // An earlier run has written some of a later file.
+	cellList  *cellList // Nil unless it overtakes, and has begun to write.
+	repair    *repair   // Nil until one begins.
 
 	rows  map[uint64]struct{} // Their hashes. It is nil if there are too many.
 	known chan struct{}       // Closed once rows has all of the file's.
@@ -48,40 +46,22 @@ type turn struct {
 }
 
 // newTurn takes the traces of all files up to its own.
-func newTurn(earlier []*turn, run, dropped int, traces []trace) *turn {
+func newTurn(earlier []*turn, run int, traces []trace, overtakes bool) *turn {
 	own := len(traces) - 1
 	return &turn{
-		earlier: earlier, run: run, dropped: dropped, before: traces[:own], trace: &traces[own],
+		earlier: earlier, run: run, overtakes: overtakes, before: traces[:own], trace: &traces[own],
 		rows: map[uint64]struct{}{}, known: make(chan struct{}), ended: make(chan struct{}),
 	}
 }
 
-// overtaken reports whether a file that began in some run must be written again, since an earlier file may have replaced its cells in a later one.
-// That is so if the earlier one has been mended, or had broken off.
-func (t *turn) overtaken(ctx context.Context, written *extent, began int) (bool, error) {
-	if err := t.awaitAll(ctx); err != nil {
-		return false, err
-	}
-	again := slices.ContainsFunc(t.before, func(other trace) bool { return other.outranks(written, began) })
-	if again && began < t.dropped {
-		return false, errOvertakenAndDropped
-	}
-	return again, nil
-}
-
-// resume takes the file's progress back to its start, if it has been overtaken. There it gets the first timestamp, unless it has a spare. The turn may be nil.
-func (t *turn) resume(ctx context.Context, c *checkpoint, first tern.Timestamp, chooses bool) error {
+// resume begins a pass over the file, whose progress is c. The turn may be nil.
+func (t *turn) resume(c *checkpoint, chooses bool) (err error) {
 	if t == nil {
 		return nil
 	}
-	if c.Bytes > 0 {
-		again, err := t.overtaken(ctx, &c.Written, c.Run)
-		if err != nil {
-			return err
-		} else if again {
-			c.Bytes, c.CRC, c.Cells, c.BadLines, c.BadCRC, c.Expired = 0, 0, 0, 0, 0, 0
-			c.Timestamp, c.Reserved, t.spare = first, nil, spare{}
-		}
+	if saved := c.Written; saved.First == nil { // What it has written before, even with another text, is still in the table.
+		c.Written = t.trace.extent
+		c.Written.Reserved, c.Written.Listed = max(saved.Reserved, t.trace.Reserved), saved.Listed
 	}
 	if c.Bytes == 0 {
 		c.Run = t.run
@@ -89,8 +69,20 @@ func (t *turn) resume(ctx context.Context, c *checkpoint, first tern.Timestamp, 
 	if chooses && t.spare.Micros > 0 && len(c.Reserved) == 0 {
 		c.Timestamp = tern.Timestamp(t.spare.From)
 	}
-	t.began, *t.trace = c.Run, trace{c.Written, t.run}
-	return nil
+	switch c.Written.Listed = max(c.Written.Listed, t.trace.Listed); {
+	case !t.overtakes:
+		c.Written.Listed = t.run + 1
+	case c.Written.Listed > 0:
+	case c.Written.First == nil:
+		c.Written.Listed = 1
+	default:
+		c.Written.Listed = t.run
+	}
+	t.began, t.trace.extent, t.trace.run = c.Run, c.Written, t.run
+	if t.overtakes && t.cellList == nil {
+		t.cellList, err = openCellList(t.trace.cells)
+	}
+	return err
 }
 
 // written returns the bounds of the lines that await has let pass. The turn may be nil.
@@ -119,7 +111,10 @@ func (t *turn) await(ctx context.Context, e *entries) error {
 			return err
 		}
 	}
-	if t.trace.add(e); len(t.rows)+len(e.records) > turnRows {
+	if t.trace.add(e); t.repair != nil { // Later files may be reading rows.
+		return nil
+	}
+	if len(t.rows)+len(e.records) > turnRows {
 		t.rows = nil
 	}
 	if t.rows != nil {
@@ -152,8 +147,10 @@ func (t *turn) awaitEnd(ctx context.Context) error {
 }
 
 // awaitAll is for a file that overlaps with no earlier one.
-func (t *turn) awaitAll(ctx context.Context) error {
-	for _, other := range t.earlier {
+func (t *turn) awaitAll(ctx context.Context) error { return awaitEnds(ctx, t.earlier) }
+
+func awaitEnds(ctx context.Context, turns []*turn) error {
+	for _, other := range turns {
 		if err := other.awaitEnd(ctx); err != nil {
 			return err
 		}
@@ -163,7 +160,7 @@ func (t *turn) awaitAll(ctx context.Context) error {
 
 // passedAll says that await has had all the file's lines. The turn may be nil.
 func (t *turn) passedAll() {
-	if t != nil && t.rows != nil {
+	if t != nil && t.rows != nil && t.repair == nil {
 		close(t.known)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -193,6 +194,9 @@ func appendTime(out []byte, ts tern.Timestamp) []byte {
 	out[len(out)-len("1000000")] = '.'
 	return append(out, 'Z')
 }
+
+// wideLineStart matches the key and the timestamp of a line in CSV, as beginLine has written them.
+var wideLineStart = regexp.MustCompile(`^(?:[^,"\r\n]*|(?:"[^"\r\n]*")+),(?:\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{6}Z|\d{18,}us),[^\r\n]*$`)
 
 // cutField parts a kept line at its first tab.
 func cutField(line []byte) (field, rest []byte) {

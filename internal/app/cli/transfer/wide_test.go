@@ -258,9 +258,25 @@ func TestBugAWideCSVComesBackWithItsSpacesAndNotIfItIsCut(t *testing.T) {
 	}
 }
 
-func TestBugACutWideCSVWithoutEscapedStoresHalfAValue(t *testing.T) {
+// B1257.
+func TestBugAWideCSVThatIsCutAnywhereInALineStoresNoneOfItWithoutEscaped(t *testing.T) {
 	r := newRig(t)
-	if _, err := r.importText(&Import{Job: r.job("t", CSV)}, "key,timestamp,f:z\nk,2027-01-15T08:00:00.000000Z,123"); err == nil {
-		testkit.KnownBug(t, 1257)("123456 is stored as %q", r.cells("t"))
+	from, to, path := r.job("from", CSV), r.job("to", CSV), filepath.Join(t.TempDir(), "out")
+	to.ProgressFile = ""
+	for key, at := range map[string]tern.Timestamp{"k": 1800000000000000, `a,"b"`: 1800000000000001, "late": 1 << 60} {
+		testkit.Check(t, r.client.Table("from").Apply(t.Context(), []byte(key), tern.Put("f", []byte("y"), at, []byte("a,b")), tern.Put("f", []byte("z"), at, []byte("123"))))
 	}
+	testkit.Check(t, (&Export{Job: from, Workers: 1, Wide: true}).ToFile(t.Context(), path))
+	header, lines, _ := strings.Cut(string(contentOf(t, path)), "\n")
+	for line := range strings.Lines(lines) {
+		for n := 1; n < len(line); n++ {
+			im := &Import{Job: to}
+			if _, err := r.importText(im, header+"\n"+line[:n]); err == nil && im.BadLines.Load() == 0 || len(r.cells("to")) > 0 {
+				t.Fatalf("%q gave %v, and the cells %q", line[:n], err, r.cells("to"))
+			}
+		}
+	}
+	_, err := r.importText(&Import{Job: to}, "key,timestamp,f:z\ntyped,2027-01-15T08:00:00Z,123")
+	testkit.Check(t, err)
+	testkit.Equal(t, "the cells of a typed file with no last line end", len(r.cells("to")), 1)
 }

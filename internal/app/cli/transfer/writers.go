@@ -63,7 +63,7 @@ func (ws *writers) add(e *entries, write bool) {
 
 func (ws *writers) addShare(e *entries, share int) error {
 	for l := range e.good {
-		if l.row%importWriters != uint64(share) {
+		if l.row%importWriters != uint64(share) || len(l.mutations) == 0 { // A repair leaves most lines none.
 			continue
 		}
 		if err := ws.bulk[share].Add(l.key, l.mutations...); err != nil {

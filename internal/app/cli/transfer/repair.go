@@ -1,0 +1,129 @@
+package transfer
+
+// Later files win. But a file that is mended, or had broken off, is written after later ones, and may replace their cells.
+// Those files are then repaired: they are read again, and write just the cells that it has replaced. To write more would undo
+// the deletes and corrections made since. So a file that has later ones in the table lists each cell before it writes that.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/terntables/tern"
+)
+
+var errOvertakenAndDropped = errors.New("an earlier file has been written after it, and has replaced some of its cells. " +
+	"Those are not written again, since that could bring dropped rows back: import it by itself, and repeat the drops")
+
+// repair is a pass over a finished file.
+type repair struct {
+	since     int        // The last run after which its cells were known to win.
+	replaced  *cellIndex // If it is nil, an earlier file has kept no list, and all cells count as replaced.
+	isBlocked bool       // Rows have been dropped since the file was written.
+}
+
+func (p *repair) wants(c writtenCell) bool {
+	return p.replaced == nil || p.replaced.lastRun(c.hash) > p.since
+}
+
+func (fl *Files) cellsOf(path string) string { return fl.progressOf(path) + ".cells" }
+
+// lastWritten returns the place of the last file of which an earlier run has written some, or -1.
+func (fl *Files) lastWritten(paths []string) int {
+	for i := len(paths) - 1; i >= 0 && fl.Resume; i-- {
+		var saved checkpoint
+		data, err := os.ReadFile(fl.progressOf(paths[i]))
+		if fl.finished[absolute(paths[i])].Written.First != nil || err == nil && (json.Unmarshal(data, &saved) != nil || saved.Bytes > 0) {
+			return i
+		}
+	}
+	return -1
+}
+
+// repairIfOvertaken is for a file that is finished, as t.listed says.
+func (fl *Files) repairIfOvertaken(ctx context.Context, path string, file *os.File, t *turn) error {
+	p := &repair{since: max(t.listed.Began, t.listed.Repaired), isBlocked: t.listed.Began < fl.dropped}
+	if p.since == t.run {
+		return nil
+	}
+	if err := t.awaitAll(ctx); err != nil {
+		return err
+	}
+	overtaken, areListed := false, true
+	for _, other := range t.before {
+		if other.outranks(&t.listed.Written, p.since) {
+			_, err := os.Stat(other.cells)
+			overtaken, areListed = true, areListed && err == nil && other.isListedAfter(p.since)
+		}
+	}
+	if !overtaken {
+		return nil
+	}
+	if areListed { // All earlier files have ended, so no other repair runs.
+		if err := fl.replaced.extend(ctx, t.before); err != nil {
+			return fmt.Errorf("cannot find the cells that earlier files have replaced: %w", err)
+		}
+		p.replaced = &fl.replaced
+	}
+	im, err := fl.Begin(path)
+	if err != nil {
+		return err
+	}
+	im.Client, im.ProgressFile, im.Resume, im.turn, t.repair = fl.Client, "", false, t, p
+	im.OnBad, im.OnNote, im.MaxBad = func(int64, int64, error) {}, func(string) {}, 0 // The user has heard of those.
+	t.dropStaleSpare()
+	if _, err = file.Seek(0, io.SeekStart); err == nil {
+		err = im.runFile(ctx, file)
+	}
+	if bad := im.BadLines.Load(); err == nil && bad > 0 && t.listed.Amiss == "" {
+		err = fmt.Errorf("an earlier file may have replaced its cells, and %d of its lines are bad now. To import it again, touch it", bad)
+	}
+	if err != nil {
+		return err
+	}
+	fl.listing.Lock()
+	defer fl.listing.Unlock()
+	t.listed.Written, t.listed.Repaired, t.listed.Ended, t.listed.Spare = t.written(), t.run, t.run, t.spare
+	return fl.record(t.listed)
+}
+
+// dropStaleSpare gives up timestamps that are older than some of an earlier file's. All of those must have ended.
+func (t *turn) dropStaleSpare() {
+	if slices.ContainsFunc(t.before, func(other trace) bool { return other.Reserved > t.spare.Run }) {
+		t.spare = spare{}
+	}
+}
+
+// beforeWriting is given each chunk once its timestamps are settled. It leaves a repair only its cells, and lists what is left. The turn may be nil.
+func (t *turn) beforeWriting(e *entries) error {
+	if t == nil || t.repair == nil && t.cellList == nil {
+		return nil
+	}
+	for l := range e.good {
+		var kept []tern.Mutation
+		for c := range l.writtenCells {
+			if t.repair != nil {
+				if !t.repair.wants(c) {
+					continue
+				} else if t.repair.isBlocked {
+					return errOvertakenAndDropped
+				}
+				kept = append(kept, c.mutations...)
+			}
+			if c.isChosen {
+				t.cellList.add(c, t.trace.Reserved) // It may be from a spare, and then hides nothing.
+			} else {
+				t.cellList.add(c, t.run)
+			}
+		}
+		if t.repair != nil {
+			l.mutations = kept
+		}
+	}
+	return t.cellList.sync()
+}
