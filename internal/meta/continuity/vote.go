@@ -78,28 +78,47 @@ func (f *Follower) voteOn(s *followerState, masters registry.Identity) timeline.
 	return vote
 }
 
-// voteLate adds the consent of a storage node that is about to enter a confirmed timeline to the ballot, if that lacks it.
+// voteLate casts the vote of a storage node that is about to enter a confirmed timeline, if an open ballot lacks it.
+// Each vote has a key of its own, since hundreds may come at once. Each node counts after it has voted, so the last counts them all.
 func (f *Follower) voteLate(ctx context.Context, s *followerState, masters registry.Identity) error {
 	if !f.Votes || s.seen.Timeline == masters.Current {
 		return nil
 	}
 	ctx = kv.Unchecked(ctx)
-	ballot, read, err := keyspace.Get[timeline.Ballot](ctx, f.raw.kv, keyspace.BallotKey)
+	ballot, _, err := keyspace.Get[timeline.Ballot](ctx, f.raw.kv, keyspace.BallotKey)
+	own := f.voteOn(s, masters)
 	if errs.Is(err, errs.Corrupt) { // That must keep no storage node out.
 		return nil
-	} else if err != nil || !ballot.Add(f.voteOn(s, masters)) {
+	} else if err != nil || !ballot.Lacks(own) {
 		return err
 	}
-	ops := []kv.Op{keyspace.Put(keyspace.BallotKey, ballot)}
-	if ballot.Settles() {
-		ops = []kv.Op{{Key: keyspace.BallotKey}, keyspace.Put(keyspace.SettledKey, ballot.Ended)}
+	put := keyspace.Put(keyspace.VotesPrefix+f.Name, own.ForBallot())
+	if _, err := f.raw.kv.Txn(ctx, []kv.Unchanged{masters.Unchanged, {Key: put.Key}}, put); err != nil { // Only a node's first vote counts.
+		return err
 	}
-	written, err := f.raw.kv.Txn(ctx, []kv.Unchanged{masters.Unchanged, {Key: keyspace.BallotKey, Revision: read}}, ops...)
+	late, err := keyspace.List[timeline.Vote](ctx, f.raw.kv, keyspace.VotesPrefix)
+	if errs.Is(err, errs.Corrupt) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(late, func(v timeline.Vote) bool { return v.Node == f.Name && v.Timeline == masters.Current }) {
+		return errTimelineEnded
+	}
+	for _, vote := range late {
+		ballot.Add(vote)
+	}
+	if !ballot.Settles() {
+		return nil
+	}
+	written, err := f.raw.kv.Txn(ctx, []kv.Unchanged{masters.Unchanged}, kv.Op{Key: keyspace.BallotKey}, keyspace.Put(keyspace.SettledKey, ballot.Ended))
 	if err == nil && written == 0 {
-		err = errors.New("another storage node has just voted")
+		err = errTimelineEnded
 	}
 	return err
 }
+
+var errTimelineEnded = errors.New("the timeline has ended during this node's vote")
 
 // inTouch reports whether the node has run on, and followed the last timeline until less than a lease before its end.
 // The run count shows how long that one went on after the node's last check, however long etcd has been away since.

@@ -27,15 +27,23 @@ func (h History) OpenBallot(voters []Voter, votes []Vote) (_ Ballot, open bool) 
 	return b, !last.Settled && !last.Copied && atBest.Settles()
 }
 
-// Add reports whether the vote is a voter's first on this timeline. It keeps only what settles looks at.
-func (b *Ballot) Add(v Vote) bool {
-	if v.Timeline != b.Confirmed || !slices.ContainsFunc(b.Voters, func(voter Voter) bool { return voter.Name == v.Node }) ||
-		slices.ContainsFunc(b.Votes, func(cast Vote) bool { return cast.Node == v.Node }) {
-		return false
+// Lacks reports whether the vote is a voter's first on this timeline.
+func (b *Ballot) Lacks(v Vote) bool {
+	return v.Timeline == b.Confirmed && slices.ContainsFunc(b.Voters, func(voter Voter) bool { return voter.Name == v.Node }) &&
+		!slices.ContainsFunc(b.Votes, func(cast Vote) bool { return cast.Node == v.Node })
+}
+
+// Add keeps a vote that the ballot Lacks.
+func (b *Ballot) Add(v Vote) {
+	if b.Lacks(v) {
+		b.Votes = append(b.Votes, v.ForBallot())
 	}
+}
+
+// ForBallot returns only what settles looks at.
+func (v Vote) ForBallot() Vote {
 	v.Addr, v.Seen, v.Time = "", Position{}, ""
-	b.Votes = append(b.Votes, v)
-	return true
+	return v
 }
 
 // Settles reports whether the votes would have settled the timeline that has ended, had they all come in time.
