@@ -197,6 +197,7 @@ func (n *node) dial() (kv.Store, error) {
 	n.atClose(client.Close)
 	n.etcdClient = client
 	if !n.embedsEtcd.Load() { // A master keeps to its own member.
+		client.AcceptBatches()
 		client.Follow(func(ctx context.Context, there kv.Store) bool {
 			follower := n.follower.Load()
 			return follower != nil && follower.HasCluster(ctx, there)

@@ -470,7 +470,8 @@ func (f *Follower) objection(s followerState, masters registry.Identity) string 
 		"or see 'tern recover-master --help'", f.Name, f.Addr, masters.Lacks(s.seen, int64(masters.Revision)))
 }
 
-// recheckOnChanges has the node check at once when a key under the prefix changes. Changes beyond a pace are left to the regular check.
+// recheckOnChanges has the node check at once when a key under the prefix changes. Changes beyond a pace are left to the regular check,
+// and the node then spares etcd the watch for a while.
 func (f *Follower) recheckOnChanges(ctx context.Context, prefix string, pace rate.Limit) {
 	prompt := rate.NewLimiter(pace, promptChecks)
 	for retry := new(backoff.Backoff); retry.Wait(ctx) == nil; {
@@ -478,12 +479,16 @@ func (f *Follower) recheckOnChanges(ctx context.Context, prefix string, pace rat
 		if err != nil {
 			return
 		}
-		for range f.raw.kv.Watch(ctx, prefix, s.followed.Revision) {
-			if prompt.Allow() {
-				f.recheck.Raise()
+		flooded := false
+		for changes := range f.raw.kv.Watch(ctx, prefix, s.followed.Revision) {
+			if flooded = !prompt.AllowN(time.Now(), len(changes)); flooded {
+				break
 			}
+			f.recheck.Raise()
 		}
-		f.recheck.Raise()
+		if f.recheck.Raise(); flooded {
+			_ = backoff.Sleep(ctx, promptChecks*checkEvery)
+		}
 	}
 }
 

@@ -29,6 +29,9 @@ import (
 // CallTimeout outlasts an election, and ends a call to a member that is frozen.
 const CallTimeout = 3 * time.Second
 
+// WindowBytes is gRPC's window, both ways. If none is set, gRPC sizes it with a ping after each message, which doubles the packets.
+const WindowBytes = 4 << 20
+
 // Client is a kv.Store.
 type Client struct {
 	current   atomic.Pointer[clientv3.Client] // Of the members that answer: see steer.
@@ -37,6 +40,7 @@ type Client struct {
 	clusterID atomic.Uint64                                        // Zero, or etcd's as of its last list of members.
 	vetted    sync.Map                                             // By address: the memberOf that has passed vet there.
 	required  atomic.Pointer[kv.Requirement]
+	batches   atomic.Bool
 	found     chan []string            // Has the voters' addresses for steer. Nil if that does not run.
 	voters    atomic.Pointer[[]string] // Nil, or those that etcd last listed.
 	slow      notify.Signal
@@ -78,12 +82,13 @@ func (c *Client) connect(endpoints []string, options ...grpc.DialOption) (*clien
 		Backoff:           grpcbackoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.2, Jitter: 0.2, MaxDelay: time.Second},
 		MinConnectTimeout: CallTimeout,
 	})
+	options = append(options, reconnect, grpc.WithStaticStreamWindowSize(WindowBytes), grpc.WithStaticConnWindowSize(WindowBytes))
 	made, err := clientv3.New(clientv3.Config{
 		Endpoints:            endpoints,
 		TLS:                  c.tls,
 		DialKeepAliveTime:    10 * time.Second, // The least that gRPC allows.
 		DialKeepAliveTimeout: CallTimeout,
-		DialOptions:          append(append(c.sendingRequirement(), reconnect), options...),
+		DialOptions:          append(c.sendingRequirement(), options...),
 		Logger:               zap.NewNop(),
 	})
 	if err != nil {

@@ -26,7 +26,13 @@ const (
 	CallerHeader = "tern-caller"
 	// CallerVersion is its value, and is registry.Latest.
 	CallerVersion = "8"
+	// BatchesHeader is in the calls of a client that has called AcceptBatches.
+	BatchesHeader = "tern-batches"
 )
+
+// AcceptBatches lets an embedded member delay a run of changes to the rosters by a fraction of a second, and send them together.
+// Call it before any Watch.
+func (c *Client) AcceptBatches() { c.batches.Store(true) }
 
 // Require implements kv.Requiring.
 func (c *Client) Require(r kv.Requirement) { c.required.Store(&r) }
@@ -51,6 +57,9 @@ func (c *Client) sendingRequirement() []grpc.DialOption {
 		grpc.WithChainStreamInterceptor(func(
 			ctx context.Context, stream *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
 		) (grpc.ClientStream, error) {
+			if c.batches.Load() {
+				ctx = metadata.AppendToOutgoingContext(ctx, BatchesHeader, "1")
+			}
 			return open(c.withRequirement(ctx), stream, conn, method, options...)
 		}),
 	}

@@ -139,7 +139,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	logger := zap.New(core, zap.WithPanicHook(fatalHook{c, zapcore.WriteThenPanic}), zap.WithFatalHook(fatalHook{c, zapcore.WriteThenFatal}))
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger.Named("etcd"))
 	options := append(append(survivingRemoval(), m.countingFailedTransactions()), m.checkingRequirements()...)
-	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), grpc.InTapHandle(m.gate))
+	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), grpc.ChainStreamInterceptor(batchingWatches()), grpc.InTapHandle(m.gate))
 	cfg.InitialClusterToken = cmp.Or(how.token, cfg.InitialClusterToken)
 	if how.addedTo != "" {
 		cfg.ClusterState, cfg.InitialCluster = embed.ClusterStateFlagExisting, how.addedTo

@@ -23,6 +23,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/budget"
+	"github.com/terntables/tern/internal/meta/etcd"
 	"github.com/terntables/tern/internal/rpc/certs"
 )
 
@@ -95,6 +96,7 @@ func (p *ports) serve(e *embed.Etcd) {
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: time.Minute}), // Leaked clients must not keep nodes out.
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.WaitForHandlers(true),
+		grpc.StaticStreamWindowSize(etcd.WindowBytes), grpc.StaticConnWindowSize(etcd.WindowBytes),
 	}, cfg.GRPCAdditionalServerOptions...)
 	p.grpc = v3rpc.Server(e.Server, nil, nil, options...)
 	p.serving.Go(func() { p.serveClients(client, e.Server) })

@@ -174,6 +174,7 @@ var (
 	}
 	// routineKeys are prefixes of keys that may change every second. An older value of one is still true.
 	routineKeys = []string{HorizonKey, TimeKey, CountsPrefix, RoundKey, DropsPrefix}
+	rosterKeys  = []string{ServersPrefix, IncarnationsPrefix, StoresPrefix, RunningPrefix}
 )
 
 func hasAnyPrefix(key string, prefixes []string) bool {
@@ -184,6 +185,9 @@ func hasAnyPrefix(key string, prefixes []string) bool {
 func Significant(key string) bool {
 	return Saved(key) && (key == StepsKey || !hasAnyPrefix(key, routineKeys))
 }
+
+// InRoster reports whether a key is among those of which every node has one, and which most nodes follow.
+func InRoster(key string) bool { return hasAnyPrefix(key, rosterKeys) }
 
 // Saved reports whether a snapshot has a key.
 func Saved(key string) bool { return !hasAnyPrefix(key, unsavedKeys) }
