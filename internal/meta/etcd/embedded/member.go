@@ -146,14 +146,17 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	}
 	fromOwnData := how.token == "" && how.addedTo == ""
 	var logged int64
+	var counting sync.WaitGroup
 	if fromOwnData {
-		_, entries, _ := offline.ReadLog(filepath.Join(c.dataDir(), "wal")) // prepare has found it sound.
-		logged = bytesOf(entries)
+		counting.Go(func() { // While etcd reads the log too.
+			_, entries, _ := offline.ReadLog(filepath.Join(c.dataDir(), "wal")) // prepare has found it sound.
+			logged = bytesOf(entries)
+		})
 		sendRun(cfg, how.run)
 	}
 	m.unconfirmed = fromOwnData && !how.keepsVote && c.Resumed != nil
 	err = m.start(ctx, c, cfg, how)
-	if err == nil && m.stalled(ctx, how) {
+	if counting.Wait(); err == nil && m.stalled(ctx, how) {
 		m.stop(false)
 		err = m.start(ctx, c, cfg, how)
 	}

@@ -2,12 +2,14 @@
 package offline
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -37,20 +40,20 @@ type Member struct {
 }
 
 // Inspect fails if it finds the data in a member's folder damaged. It changes nothing.
-func Inspect(dir string) (err error) {
-	// The libraries meet damage with panics, and with reads beyond their mappings.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if r := recover(); r != nil {
-			err = fmt.Errorf("%v", r)
-		}
+func Inspect(dir string) error {
+	var first, last, applied uint64
+	logRead := make(chan error, 1)
+	go func() {
+		logRead <- catchingFaults(func() error {
+			snapshot, entries, err := ReadLog(datadir.ToWALDir(dir))
+			first, last = snapshot, snapshot+uint64(len(entries))
+			return err
+		})
 	}()
-	first, entries, err := ReadLog(datadir.ToWALDir(dir))
-	last := first + uint64(len(entries))
-	if err != nil {
+	err := catchingFaults(func() (err error) { applied, err = InspectDatabase(datadir.ToBackendFileName(dir)); return err })
+	if err := <-logRead; err != nil {
 		return fmt.Errorf("its log: %w", err)
 	}
-	applied, err := InspectDatabase(datadir.ToBackendFileName(dir))
 	switch {
 	case err != nil:
 		return fmt.Errorf("its database: %w", err)
@@ -60,6 +63,17 @@ func Inspect(dir string) (err error) {
 		return fmt.Errorf("its database ends at entry %d, but its log begins after %d", applied, first)
 	}
 	return nil
+}
+
+// catchingFaults is needed because the libraries meet damage with panics, and with reads beyond their mappings.
+func catchingFaults(read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("%v", r)
+		}
+	}()
+	return read()
 }
 
 // hasSnapshotFile reports whether a leader's snapshot is there, waiting to be put in place.
@@ -177,19 +191,29 @@ func Members(dir string) (members []Member, _ error) {
 	return members, err
 }
 
-// MemberID returns the ID of the member that wrote a sound log.
+// MemberID returns the ID of the member that wrote a sound log. Each of its files begins with a checksum, and then that.
 func MemberID(dir string) (uint64, error) {
-	log, _, err := OpenLog(datadir.ToWALDir(dir))
+	names, err := fileutil.ReadDir(datadir.ToWALDir(dir), fileutil.WithExt(".wal"))
+	if err != nil || len(names) == 0 {
+		return 0, cmp.Or(err, wal.ErrFileNotFound)
+	}
+	file, err := os.Open(filepath.Join(datadir.ToWALDir(dir), names[0]))
 	if err != nil {
 		return 0, err
 	}
-	defer func() { _ = log.Close() }()
-	encoded, _, _, err := log.ReadAll()
-	if err != nil {
-		return 0, err
+	defer func() { _ = file.Close() }()
+	var record walpb.Record
+	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
+	for record.GetType() != wal.MetadataType {
+		if err := decoder.Decode(&record); err != nil {
+			return 0, fmt.Errorf("%s: %w", file.Name(), err)
+		}
+		if record.GetType() == wal.CrcType {
+			decoder.UpdateCRC(record.GetCrc())
+		}
 	}
 	var metadata etcdserverpb.Metadata
-	err = proto.Unmarshal(encoded, &metadata)
+	err = proto.Unmarshal(record.GetData(), &metadata)
 	return metadata.GetNodeID(), err
 }
 
