@@ -105,7 +105,14 @@ func (q *queue) takeDue(now time.Time) (due []*call) {
 			q.alarm.set(now, delay-now.Sub(q.since), q)
 			return due
 		}
-		c := q.take(now)
+		most := maxSharedBytes
+		if q.to.relayed {
+			if most = min(most, q.client.relays.uplink.room()); most == 0 {
+				q.alarm.set(now, uplinkPoll, q)
+				return due
+			}
+		}
+		c := q.take(now, most)
 		if c == nil {
 			q.alarm.set(now, window.Again, q)
 			return due
@@ -146,7 +153,7 @@ func (q *queue) unlockAndSend() {
 
 // take makes a call of the next waiting part, and of the small ones that can go with it. It returns nil if none may go.
 // A large part goes alone: a server that slows it down then keeps nobody else waiting.
-func (q *queue) take(now time.Time) *call {
+func (q *queue) take(now time.Time, mostBytes int) *call {
 	c := newCall(q, min(q.waiting.Len(), maxPassedOver))
 	var stamped stampedColumns
 	several, passed := q.waiting.Len() > 1, 0
@@ -159,7 +166,7 @@ func (q *queue) take(now time.Time) *call {
 			c.bytes += p.bytes
 			p.call = c
 		}
-		if passed == maxPassedOver || c.isFull() {
+		if passed == maxPassedOver || c.isFull(mostBytes) {
 			break
 		}
 	}
@@ -169,6 +176,9 @@ func (q *queue) take(now time.Time) *call {
 	// A write that was given up unheard may have been queued behind a later one, and must not undo it.
 	slices.SortStableFunc(c.parts, func(a, b *part) int { return a.write.caller.firstAsked().Compare(b.write.caller.firstAsked()) })
 	c.room.Call, c.room.parts = q.window.Begin(now, c.bytes), len(c.parts)
+	if q.to.relayed {
+		c.room.sending = q.client.relays.uplink.begin(now, c.bytes)
+	}
 	q.bytes -= c.bytes
 	q.callParts += len(c.parts)
 	return c
@@ -190,13 +200,14 @@ func (p *part) timeLeft(now time.Time) time.Duration {
 	return min(p.place.Deadline.Sub(now), ampleTime)
 }
 
-func (c *call) isFull() bool {
-	return len(c.parts) > 0 && (c.parts[0].goesAlone() || c.bytes >= maxSharedBytes || len(c.parts) == wire.MaxShares)
+func (c *call) isFull(mostBytes int) bool {
+	return len(c.parts) > 0 && (c.parts[0].goesAlone() || c.bytes >= mostBytes || len(c.parts) == wire.MaxShares)
 }
 
 // room is a call's share of its queue's window.
 type room struct {
 	window.Call
+	sending  sending // If it is to a relay.
 	parts    int
 	answered bool        // Guarded by queue.mu.
 	paced    atomic.Bool // It was refused, and the window makes its parts wait as the server has asked.
@@ -226,6 +237,9 @@ func (q *queue) leave(c *call, err error) {
 	c.room.answered = true
 	c.room.paced.Store(outcome == window.Refused)
 	q.callParts -= c.room.parts
+	if q.to.relayed {
+		q.client.relays.uplink.end(time.Now(), c.room.sending, outcome)
+	}
 	var unsent []*part
 	if q.window.End(time.Now(), c.room.Call, outcome, comeBack) {
 		unsent, q.bytes = q.waiting.Drain(), 0

@@ -47,6 +47,7 @@ func (c *Client) SetRelayWidth(servers int) { c.relays.width = servers }
 type relays struct {
 	client *Client
 	width  int
+	uplink uplink
 
 	mu        sync.Mutex // Guards the fields below, and the members.
 	members   map[*locate.Server]*member

@@ -24,7 +24,7 @@ func TestMakingACallDoesNotWalkTheBacklog(t *testing.T) {
 		for range backlog {
 			push(&part{bytes: 1})
 		}
-		made := q.take(time.Now())
+		made := q.take(time.Now(), maxSharedBytes)
 		testkit.Equal(t, name+": parts in the call", len(made.parts), c.want)
 		testkit.Equal(t, name+": parts left", q.waiting.Len(), 1+maxPassedOver+backlog-c.want)
 		if cap(made.parts) > maxPassedOver {

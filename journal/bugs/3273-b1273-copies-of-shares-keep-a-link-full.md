@@ -1,7 +1,5 @@
 # B1273: Copies of shares keep a link full
 
-This is still open. On real processes the outage now ends by itself, but many batches fail first.
-
 ## How it showed
 
 An independent test of the core had one client fill two thirds of a link of 10 Mbit/s with relayed batches, whose deadline was 10 s. The link dropped everything for one second.
@@ -14,7 +12,7 @@ The writer takes the relay for silent and sends all the rows again through the n
 
 ## Fix
 
-Only in part. A writer whose shares stay too slow goes direct after 5 s ([1750](../1750-a-way-is-judged-by-its-shares.md)). But it then has the backlog of those seconds, and the copies that are still on their way.
+The first cured it only in part. A writer whose shares stay too slow goes direct after 5 s ([1750](../1750-a-way-is-judged-by-its-shares.md)). But it then has the backlog of those seconds, and the copies that are still on their way.
 These are single runs of 1,000 batches on real processes, on a crowded machine:
 
 | | failed | calm again after |
@@ -27,13 +25,14 @@ These are single runs of 1,000 batches on real processes, on a crowded machine:
 
 The fourth was not kept. It does not cure the bug, and writers would connect to all owners after any stall of that length.
 
-Left to try: one bound on the bytes that a client has on their way to all relays, copies included, which shrinks when a share is too slow. And a share whose terms have ended needs only a question, not its rows again.
+The second bounds the bytes that a client has on their way to all its relays, once an answer has been late: [1782](../1782-a-writer-keeps-its-link-short.md).
 
 ## Test
 
-`sim.TestBugCopiesOfSharesKeepALinkFull`, as an expected failure: 87 to 125 of 150 relayed batches fail, and no direct one.
+`sim.TestBugCopiesOfSharesKeepALinkFull`, in which 87 to 125 of 150 relayed batches failed. Now none does, and the longest takes 2 s, as with direct ones.
+`sim.TestRelayedBatchesClearABacklogAtTheSpeedOfTheirLink` has a fuller link, a longer cut and a distant writer.
 Its link has a queue without end and never drops what a closed connection has sent. That is harsher than the real one: a slightly fuller load had not cleared there after 45 s.
 
 ## Cost
 
-See [B1271](3271-b1271-slow-logs-starved-relayed-writes.md).
+After a relay has been silent or late, a writer takes a few more round trips to reach its full rate.

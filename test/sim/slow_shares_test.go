@@ -13,7 +13,6 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/parallel"
-	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/sim/world"
@@ -207,13 +206,33 @@ func TestBugCopiesOfSharesKeepALinkFull(t *testing.T) {
 				defer st.host.LimitSending(len(st.servers) * bytes * int(time.Second/interval) * 2)()
 				time.AfterFunc(time.Second, func() { time.AfterFunc(time.Second, st.Cut(hostsOf(st.servers...), []*world.Host{st.host})) })
 				results := st.steadily(interval, 15*time.Second, 10*time.Second, st.batchOf("", timestamp, bytes))
-				complain := t.Errorf
-				if kind == "relayed" {
-					complain = testkit.KnownBug(t, 1273)
-				}
-				if failed := slices.DeleteFunc(results, func(r result) bool { return r.err == nil }); len(failed) > 0 {
-					complain("%d batches failed, the last at %v", len(failed), failed[len(failed)-1].at)
-				}
+				st.requireWithin(results, 0, 10*time.Second)
+				st.requireWithin(results, 12*time.Second, time.Second)
+			})
+		})
+	}
+}
+
+// B1273. A backlog takes seconds to cross the link, so only a part of it may be on its way at a time.
+func TestRelayedBatchesClearABacklogAtTheSpeedOfTheirLink(t *testing.T) {
+	for name, c := range map[string]struct {
+		bytes          int
+		distance, lost time.Duration
+	}{
+		"a long cut":     {bytes: 1000, lost: 3 * time.Second},
+		"a fast link":    {bytes: 3500, lost: time.Second},
+		"a distant link": {bytes: 1000, distance: 100 * time.Millisecond, lost: time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onLargeStage(t, func(st *largeStage) {
+				interval := 100 * time.Millisecond * 1000 / time.Duration(c.bytes)
+				defer st.host.DelaySending(c.distance)()
+				st.settleWriter()
+				defer st.host.LimitSending(len(st.servers) * c.bytes * int(time.Second/interval) * 3 / 2)()
+				time.AfterFunc(time.Second, func() { time.AfterFunc(c.lost, st.Cut(hostsOf(st.servers...), []*world.Host{st.host})) })
+				results := st.steadily(interval, 20*time.Second, 15*time.Second, st.batchOf("", 1000, c.bytes))
+				st.requireWithin(results, 0, 15*time.Second)
+				st.requireWithin(results, 18*time.Second, time.Second)
 			})
 		})
 	}
