@@ -405,7 +405,7 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 	l.tables = tables.Start(l.Term, l.serverMgr, l.assigner, drops)
 	l.balancer = balancer.Start(l.Term, l.serverMgr, l.assigner, l.tables.MayCut)
 	l.streams = streams.Start(l.Term, l.serverMgr, l.tables)
-	l.replicas = replicas.Start(l.Term, l.tables, l.streams)
+	l.replicas = replicas.Start(l.Term, l.tables, l.streams, drops)
 	l.replicationMgr = replication.New(l.AsLeader, l.Files, l.master.LostAfter, l.serverMgr.Draining, l.Log)
 	l.Go(func() { l.replicationMgr.Run(l.Ctx) })
 	l.collector = filegc.Start(l.Term, l.serverMgr, l.replicationMgr, filegc.Config{

@@ -10,12 +10,17 @@ The copy is dated by its oldest point, and that is compared with the erasure of 
 
 ## Fix
 
-None yet. One time for "the last point with any restored table" would name the copy for good in every cluster that has one. Points now have their tables' origins, so the collector, which reads them all, could keep such a time for each origin.
+The copy now stands for every table that shares rows with this one, since its points have those too. That also covers the other direction: a drop in a restored table, whose original still has the rows.
+
+A table that has been dropped is still in the points. So its drop writes the time under its origin's name (`departures/ORIGIN`), and the copy is named until its oldest point is later.
+
+The first idea was to have the collector note the origins in the points. But it reads only the points that are past the history, and a table may have been in a single one.
 
 ## Test
 
-`sim.TestBugTheRecordOmitsAnOffsiteCopyThatHasARestoredTable` is expected to fail.
+`sim.TestBugTheRecordOmitsAnOffsiteCopyThatHasARestoredTable` and `sim.TestBugTheRecordOmitsAnOffsiteCopyThatHasTheOriginalTable`. Both also require that the copy ceases to be named.
 
 ## Cost
 
-None.
+One small key in etcd for each origin, which stays. For one history after a restored table has gone, the copy is named for all drops of its kin, even those that the table never had.
+A restored table that was dropped under 0.2.0 has left no such key.

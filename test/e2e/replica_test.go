@@ -53,9 +53,11 @@ func TestFailingOverAndBackWithTokensAtBothSites(t *testing.T) {
 	atEast("promote", rigTable).fails("follows no other")
 	atWest("table", "describe", rigTable).fails("no table")
 
+	atEast("table", "drop-rows", rigTable, "--prefix", "erased#").succeeds()
 	follower := across("follow", owner, reader)
 	west.rows = east.rows
 	west.await("the copy", func() error { return west.readAll(west.ctx) })
+	contains(t, "the drops", atWest("table", "drops", rigTable, "--since", "2000-01-01T00:00:00Z").succeeds(), "erased#") // B1263.
 	contains(t, "the status", atWest("status").succeeds(), "Table rows follows cluster", "s behind")
 	file := filepath.Join(t.TempDir(), "rows.jsonl")
 	atWest("export", rigTable, file).succeeds()

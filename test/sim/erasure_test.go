@@ -294,6 +294,28 @@ func TestBugTheRecordNamesCopiesWhoseSourcesHaveGone(t *testing.T) {
 	})
 }
 
+// awaitNoCopy waits until the last drop of a table is erased, and its record names no off-site copy.
+func (f *fleet) awaitNoCopy(table string) {
+	f.t.Helper()
+	f.eventually(erasureLimit+10*time.Minute, func(ctx context.Context) error {
+		records, err := f.admin.Drops(ctx, table)
+		if err == nil && (records[len(records)-1].Erased.IsZero() || len(records[len(records)-1].OffsiteCopies) > 0) {
+			err = fmt.Errorf("the records are %+v", records)
+		}
+		return err
+	})
+}
+
+// requireCopy requires that the record of a table's only drop names the off-site copy, and just once.
+func (f *fleet) requireCopy(table, why string) {
+	f.t.Helper()
+	records, err := f.admin.Drops(f.within(serviceLimit), table)
+	if f.must(err); len(records[0].OffsiteCopies) != 1 {
+		f.t.Errorf("%s, and the record names the off-site copies %q", why, records[0].OffsiteCopies)
+	}
+}
+
+// B1267.
 func TestBugTheRecordOmitsAnOffsiteCopyThatHasARestoredTable(t *testing.T) {
 	s := calm()
 	s.bucket = world.NewBucket()
@@ -302,17 +324,40 @@ func TestBugTheRecordOmitsAnOffsiteCopyThatHasARestoredTable(t *testing.T) {
 		f.startCopy(tern.OffsiteSettings{Every: 10 * time.Second, History: time.Minute})
 		f.backUp()
 		f.compact(f.dropDevice(7).rows)
-		f.eventually(erasureLimit+10*time.Minute, func(context.Context) error {
-			if r := f.lastRecord(); r.Erased.IsZero() || len(r.OffsiteCopies) > 0 {
-				return fmt.Errorf("the record is %+v", r)
-			}
-			return nil
-		})
+		f.awaitNoCopy(fleetTable)
 		f.must(f.admin.RestoreTable(ctx, "again", "backup0", tern.RestoreOptions{}))
 		f.syncCopy()
-		if len(f.lastRecord().OffsiteCopies) == 0 {
-			testkit.KnownBug(t, 1267)("the latest point has the rows in a restored table, and the record names no off-site copy")
-		}
+		f.requireCopy(fleetTable, "the latest point has the rows in a restored table")
+
+		f.must(f.admin.DropTable(ctx, "again"))
+		f.must(f.admin.DeleteBackup(ctx, "backup0"))
+		f.syncCopy()
+		f.blackout(nil)()
+		f.awaitServers()
+		f.requireCopy(fleetTable, "an earlier point has the rows in a restored table that has gone")
+		f.awaitNoCopy(fleetTable)
+	})
+}
+
+// B1267, the other way round. The drop is in a restored table, and the points have its rows in the original.
+func TestBugTheRecordOmitsAnOffsiteCopyThatHasTheOriginalTable(t *testing.T) {
+	s := calm()
+	s.bucket = world.NewBucket()
+	onFleet(t, s, 20, nil, func(f *fleet) {
+		ctx := f.within(time.Hour)
+		f.startCopy(tern.OffsiteSettings{Every: 10 * time.Second, History: time.Minute})
+		f.backUp()
+		f.must(f.admin.RestoreTable(ctx, "again", "backup0", tern.RestoreOptions{}))
+		f.must(f.admin.DeleteBackup(ctx, "backup0"))
+		f.must(f.admin.DropRows(ctx, "again", tern.Prefix(devicePrefix(7))))
+		f.must(f.admin.Compact(ctx, "again"))
+		time.Sleep(erasureLimit + 5*time.Minute)
+		f.requireCopy("again", "the points have the rows in the original")
+		f.must(f.admin.DropTable(ctx, fleetTable))
+		f.requireCopy("again", "the points have the rows in the original, which has gone")
+		f.awaitNoCopy("again")
+		f.must(f.admin.CreateTable(ctx, tern.Schema{Name: fleetTable})) // For the last look at its rows.
+		clear(f.rows)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -497,6 +498,7 @@ func TestBugAReplicaThatIsCompleteBeyondAChangeOfSettingsHasThem(t *testing.T) {
 	})
 }
 
+// B1263.
 func TestBugANewReplicaKnowsNothingOfItsSourcesDrops(t *testing.T) {
 	withPair(t, func(p *pair, f *followerProcess) {
 		p.apply("a0", putAt("all", 1))
@@ -506,7 +508,79 @@ func TestBugANewReplicaKnowsNothingOfItsSourcesDrops(t *testing.T) {
 		p.settle()
 		drops, err := p.second.admin.DropsSince(p.second.within(serviceLimit), mirrored, backedUp)
 		if p.second.must(err); len(drops) == 0 {
-			testkit.KnownBug(t, 1263)("a restore at the second site of an earlier backup would be told of no drop")
+			t.Error("a restore at the second site of an earlier backup would be told of no drop")
 		}
+	})
+}
+
+// requireDropsSince requires that a restore of a site's backup from some time is told of just these prefixes.
+func (tr *trial) requireDropsSince(since time.Time, want ...string) {
+	tr.t.Helper()
+	drops, err := tr.admin.DropsSince(tr.within(serviceLimit), mirrored, since)
+	tr.must(err)
+	var got []string
+	for _, d := range drops {
+		for start := range d.Rows.Ranges() {
+			got = append(got, string(start))
+		}
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		tr.t.Errorf("the drops since %v are of %q, and should be of %q", since, got, want)
+	}
+}
+
+// B1263. The old site's last backup is later than the drop at the new site, and has its rows all the same.
+func TestBugAFailbackHidesNoDropFromARestore(t *testing.T) {
+	withPair(t, func(p *pair, f *followerProcess) {
+		east, west := p.source, p.second
+		drop := func(at *trial, prefix string) {
+			time.Sleep(time.Second)
+			at.must(at.admin.DropRows(at.within(serviceLimit), mirrored, tern.Prefix([]byte(prefix))))
+			time.Sleep(time.Second)
+		}
+		first := time.Now()
+		drop(east, "a")
+		f.start()
+		p.settle()
+		drop(east, "b")
+		beforeFailover := time.Now()
+		_, err := west.admin.FailOver(west.within(repairLimit), mirrored, east.admin)
+		west.must(err)
+		west.must(f.result())
+		drop(west, "c")
+		lastBackup := time.Now()
+		east.must(east.admin.DropTable(east.within(serviceLimit), mirrored))
+		west.must(west.admin.EnableStream(west.within(serviceLimit), mirrored, day))
+
+		back := &pair{source: west, second: east, happened: p.happened, followers: p.followers}
+		back.newFollower(follow.Config{}).start()
+		back.awaitToken(east, east)
+		afterFailback := time.Now()
+		east.blackout(nil)()
+		east.awaitServers()
+		east.requireDropsSince(first, "a", "b", "c")
+		east.requireDropsSince(beforeFailover, "c")
+		east.requireDropsSince(lastBackup, "c")
+		east.requireDropsSince(afterFailback)
+		if own, err := east.admin.Drops(east.within(serviceLimit), mirrored); len(own) > 0 || err != nil {
+			t.Errorf("the new table's own drops are %+v: %v", own, err)
+		}
+	})
+}
+
+// B1283. The source's drop comes after the replica's first look at its record, and before the place where the second copy takes up the stream.
+func TestBugAFirstCopyThatBeginsAgainIsNoDropToRepeat(t *testing.T) {
+	withPair(t, func(p *pair, f *followerProcess) {
+		began := time.Now()
+		p.apply("a0", putAt("all", 1))
+		f.killAt(string(wire.Write), 1)
+		p.source.must(p.source.admin.DropRows(p.source.within(serviceLimit), mirrored, tern.Prefix([]byte("a"))))
+		p.alter(tern.DropFamily(altered))
+		f.start()
+		p.settle()
+		if p.source.diary.count("copying the table again") == 0 {
+			t.Error("the first copy did not begin again")
+		}
+		p.second.requireDropsSince(began, "a")
 	})
 }

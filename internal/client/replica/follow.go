@@ -254,8 +254,13 @@ func atSource(err error) error {
 
 // advance stores t.at, and the offsets unless they are nil. The table is altered if r is not what it has.
 func (t *turn) advance(ctx context.Context, r schema.Replica, offsets *schema.Offsets) error {
+	return t.store(ctx, r, &wire.AdvanceReplicaRequest{Offsets: offsets})
+}
+
+// store is advance, with whatever else a request has.
+func (t *turn) store(ctx context.Context, r schema.Replica, request *wire.AdvanceReplicaRequest) error {
 	t.at.Number++
-	request := &wire.AdvanceReplicaRequest{Name: t.Table, Follower: t.id, Progress: t.at, Offsets: offsets}
+	request.Name, request.Follower, request.Progress = t.Table, t.id, t.at
 	if had := t.replica; r.Seeding != had.Seeding || r.Gaps != had.Gaps || r.Settings != had.Settings || !r.Families.Equal(had.Families) {
 		request.Replica = &r
 	}

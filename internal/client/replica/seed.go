@@ -26,6 +26,11 @@ const (
 // seed scans the source's rows into the table, unless that has been done. The changes since before the scan are then applied
 // over them. That mends whatever the scan has missed, or has had twice or in part, as long as no limit of versions is in force.
 func (t *turn) seed(ctx context.Context) error {
+	if t.at.After == 0 { // They are copied again at the end. This is for a restore in between.
+		if err := t.copyDrops(ctx); err != nil {
+			return err
+		}
+	}
 	for t.at.Scanned == 0 {
 		g, err := t.newGoal(ctx)
 		if err != nil {

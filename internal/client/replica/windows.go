@@ -176,6 +176,9 @@ func (p *pursuit) record(ctx context.Context) error {
 	r.Gaps.Torn, r.Gaps.Expired = false, r.Gaps.Expired || g != nil && g.lengthens(at.Known, r.Families)
 	switch {
 	case r.Seeding && at.After >= at.Scanned:
+		if err := p.copyDrops(ctx); err != nil {
+			return err
+		}
 		r.Seeding = false
 		if err := p.advance(ctx, r, nil); err != nil {
 			return err

@@ -129,6 +129,7 @@ func (l *Log) Record(ctx context.Context, table *schema.Table, rows keys.Set, ti
 		return 0, err
 	}
 	record := registry.Drop{Name: table.Name, Drop: wire.Drop{Table: table.ID, ID: ticket, Ticket: ticket, Rows: wire.PackRows(rows), Began: l.now()}}
+	record.Recopy = table.Access().Seeding && len(keys.Set{{}}.Without(rows...)) == 0
 	if record.Host = slowlog.Of(ctx).Host(); access.CallerOf(ctx).Token != nil {
 		record.Token = access.CallerOf(ctx).Token.Name
 	}

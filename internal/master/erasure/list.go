@@ -1,12 +1,14 @@
 package erasure
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/master/offsitemgr"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/model/schema"
 	"github.com/terntables/tern/internal/rpc/access"
@@ -18,11 +20,14 @@ func (e *Eraser) ListDrops(ctx context.Context, request *wire.ListDropsRequest) 
 	if err := schema.CheckTableName(request.Name); err != nil {
 		return nil, err
 	}
-	all, err := e.Registry.Tables(ctx)
+	if request.ForSite != "" {
+		return e.listForSite(ctx, request)
+	}
+	records, err := e.Registry.Tables(ctx)
 	if err != nil {
 		return nil, errs.New(errs.Busy, "%w", err)
 	}
-	all = slices.DeleteFunc(all, func(t registry.Table) bool { return t.Stage != registry.Ready && t.Stage != registry.Kept })
+	all := slices.DeleteFunc(slices.Clone(records), func(t registry.Table) bool { return t.Stage != registry.Ready && t.Stage != registry.Kept })
 	reply := new(wire.ListDropsReply)
 	if i := slices.IndexFunc(all, func(t registry.Table) bool { return t.Name == request.Name }); i >= 0 {
 		reply.Table, reply.WaitsFor = all[i].ID, e.waitsFor(all[i].ID)
@@ -31,7 +36,7 @@ func (e *Eraser) ListDrops(ctx context.Context, request *wire.ListDropsRequest) 
 		if d.Name != request.Name || d.ID == 0 && d.Forgotten == 0 {
 			return false
 		} else if request.Since != 0 {
-			return d.Ended == 0 || d.Ended >= request.Since
+			return !d.Recopy && (d.Ended == 0 || d.Ended >= request.Since)
 		}
 		return reply.Table == 0 || d.Table == reply.Table
 	})
@@ -51,8 +56,75 @@ func (e *Eraser) ListDrops(ctx context.Context, request *wire.ListDropsRequest) 
 	if err != nil {
 		return nil, errs.New(errs.Busy, "%w", err)
 	}
-	reply.Holders = slices.Concat(copiesOf(request.Name, all), streams, lettersOf(request.Name, all, access.CallerOf(ctx)), folders)
+	departures, err := e.Registry.Departures(ctx) // After the tables, since it is written before one goes.
+	if err != nil {
+		return nil, errs.New(errs.Busy, "%w", err)
+	}
+	copies := copiesOf(request.Name, all)
+	departed := lastDeparture(request.Name, records, departures)
+	for i := range folders {
+		if takeInTables(&folders[i], request.Name, copies, all); folders[i].Since-offsitemgr.RoundTimeout.Microseconds() <= departed {
+			folders[i].Since = 0
+		}
+	}
+	reply.Holders = slices.Concat(copies, streams, lettersOf(request.Name, all, access.CallerOf(ctx)), folders)
 	return reply, nil
+}
+
+// listForSite returns the drops that a new replica in another cluster is to have on record, as wire.AdvanceReplicaRequest takes them.
+func (e *Eraser) listForSite(ctx context.Context, request *wire.ListDropsRequest) (*wire.ListDropsReply, error) {
+	followed, err := e.Registry.Replica(ctx, request.Name)
+	if err != nil {
+		return nil, errs.New(errs.Busy, "%w", err)
+	}
+	all, err := e.Drops.List(ctx, func(d *registry.Drop) bool {
+		return d.Name == request.Name && (d.ID != 0 || d.Forgotten > 0) && !d.Recopy
+	})
+	reply := new(wire.ListDropsReply)
+	for _, d := range all {
+		switch {
+		case followed.Promoted == nil:
+		case d.Ended == 0 || d.Ended > followed.Advanced: // A table that stayed behind in the failover has its rows, however late it was backed up.
+			d.Ended = 0
+		case followed.Source.Cluster == request.ForSite: // It came from there.
+			continue
+		}
+		reply.Drops = append(reply.Drops, wire.Drop{Rows: d.Rows, Forgotten: d.Forgotten, Began: d.Began, Ended: d.Ended, Complete: d.Complete})
+	}
+	return reply, err
+}
+
+// takeInTables has an off-site copy stand for all that some tables may hold, since its points have those too.
+func takeInTables(folder *wire.Holder, name string, copies []wire.Holder, all []registry.Table) {
+	for _, c := range copies {
+		if c.Kind != wire.InTable {
+			continue
+		}
+		if c.Name == name { // If the table itself was restored, it may have the rows of earlier ones.
+			if !slices.ContainsFunc(all, func(t registry.Table) bool { return t.ID == c.Table && t.Origin != "" }) {
+				continue
+			}
+			c.Since, c.SinceOf = folder.Since, c.Table
+		}
+		folder.Since = min(folder.Since, c.Since)
+		if folder.SinceOf = cmp.Or(folder.SinceOf, c.SinceOf); c.SinceOf != 0 && c.SinceOf != folder.SinceOf {
+			folder.Since = 0
+		}
+	}
+}
+
+// lastDeparture returns when the last table went that shared rows with the one of a name. It is zero if none has.
+func lastDeparture(name string, records []registry.Table, departures []registry.Departure) (micros int64) {
+	kin := kinOf(name, records)
+	if slices.ContainsFunc(records, func(t registry.Table) bool { return kin[t.Name] && t.Stage == registry.Dropping && !t.IsBackup() }) {
+		return math.MaxInt64
+	}
+	for _, d := range departures {
+		if kin[d.Origin] {
+			micros = max(micros, d.Latest)
+		}
+	}
+	return micros
 }
 
 // copiesOf returns the tables and backups that share rows with a table by backups and restores, in either direction.

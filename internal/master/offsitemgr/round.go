@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// roundTimeout outlasts the recovery of a server. A round that takes longer begins again, so that its point is not old at birth.
-	roundTimeout = 90 * time.Second
+	// RoundTimeout outlasts the recovery of a server. A round that takes longer begins again, so that its point is not old at birth.
+	RoundTimeout = 90 * time.Second
 	// retryAfter is the pause after a round that has failed.
 	retryAfter = time.Second
 	// Within a round, the servers are asked again after a tenth of the time that it has taken, within these bounds.
@@ -169,7 +169,7 @@ func (m *Manager) freshPoint(ctx context.Context, thorough bool) (point takenPoi
 
 // takePoint makes one round, and writes its point if every key of every table was shipped.
 func (m *Manager) takePoint(record registry.Offsite, began time.Time) error {
-	ctx, cancel := context.WithTimeout(m.Ctx, roundTimeout)
+	ctx, cancel := context.WithTimeout(m.Ctx, RoundTimeout)
 	defer cancel()
 	folder, err := offsite.Open(m.Files, record.URL)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/master/droplog"
 	"github.com/terntables/tern/internal/master/lead"
 	"github.com/terntables/tern/internal/master/streams"
 	"github.com/terntables/tern/internal/master/tables"
@@ -27,14 +28,15 @@ type Manager struct {
 	*lead.Term
 	tables  *tables.Manager
 	streams *streams.Manager
+	drops   *droplog.Log
 	all     atomic.Pointer[registry.Mirror[registry.Replica]] // Nil at first.
 	began   time.Time
 	heard   sync.Map // From a table's ID to when its follower was last heard. That is the zero time if it has left.
 }
 
 // Start returns the manager for the rest of the term.
-func Start(term *lead.Term, tableMgr *tables.Manager, streamMgr *streams.Manager) *Manager {
-	m := &Manager{Term: term, tables: tableMgr, streams: streamMgr, began: time.Now()}
+func Start(term *lead.Term, tableMgr *tables.Manager, streamMgr *streams.Manager, drops *droplog.Log) *Manager {
+	m := &Manager{Term: term, tables: tableMgr, streams: streamMgr, drops: drops, began: time.Now()}
 	m.Go(func() {
 		_ = backoff.Until(m.Ctx, func() error {
 			all, err := m.Registry.MirrorReplicas(m.Ctx)
@@ -175,6 +177,11 @@ func (m *Manager) Advance(ctx context.Context, request *wire.AdvanceReplicaReque
 			return errs.New(errs.Precondition, "table %s may lack rows, since %s", table.Name, record.Broken)
 		case is.Number == was.Number: // It is a repeat.
 			return nil
+		}
+		if len(request.Drops) > 0 {
+			if err := m.drops.Adopt(ctx, table.Name, record.Source.Cluster, request.Drops); err != nil {
+				return err
+			}
 		}
 		if record.Progress = is; record.Seeding || is.Complete() > was.Complete() {
 			record.Advanced = m.Time.Now().UnixMicro()

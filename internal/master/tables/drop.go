@@ -2,6 +2,7 @@ package tables
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -85,6 +86,7 @@ func (t *Manager) erase(ctx context.Context, record registry.Table) (err error) 
 	err = backoff.Steps(ctx,
 		func() error { return t.eraseRows(ctx, record.ID) },
 		func() error { return t.discard(ctx, record.ID) },
+		func() error { return t.noteDeparture(ctx, &record) },
 	)
 	if err != nil {
 		return err
@@ -93,6 +95,30 @@ func (t *Manager) erase(ctx context.Context, record registry.Table) (err error) 
 		t.Log.Info("dropped a table", "event", "admin", "table", record.Name, "id", record.ID)
 	}
 	return t.AsLeader.DeleteTable(ctx, record)
+}
+
+// noteDeparture lets the record of drops name the off-site copy for as long as its points have a table that shares rows with others.
+func (t *Manager) noteDeparture(ctx context.Context, record *registry.Table) error {
+	origins := t.origins.Load()
+	if record.IsHidden() || record.IsBackup() || record.Origin == "" && origins != nil && !(*origins)[record.Name] {
+		return nil
+	}
+	copied, err := t.Registry.Offsite(ctx)
+	if err != nil || copied.URL == "" {
+		return err
+	}
+	return t.AsLeader.PutDeparture(ctx, registry.Departure{Origin: cmp.Or(record.Origin, record.Name), Latest: t.Time.Now().UnixMicro()})
+}
+
+// noteOrigins keeps t.origins.
+func (t *Manager) noteOrigins(records []registry.Table) {
+	origins := map[string]bool{}
+	for i := range records {
+		if r := &records[i]; r.Origin != "" && !r.IsBackup() {
+			origins[r.Origin] = true
+		}
+	}
+	t.origins.Store(&origins)
 }
 
 // eraseRows takes a table's rows out of the catalog.
@@ -166,6 +192,9 @@ func (t *Manager) tidyTables(ctx context.Context) error {
 		return err
 	}
 	records, failure := t.Registry.Tables(ctx)
+	if failure == nil {
+		t.noteOrigins(records)
+	}
 	for _, record := range records {
 		if record.Spent(&watermark.Record) && t.changing.Try(record.Name) {
 			if record, err := t.Registry.Table(ctx, record.Name); err == nil && record.Spent(&watermark.Record) {

@@ -15,6 +15,8 @@ type Drop struct {
 	Name string // Of the table.
 	// Issued is only for ID zero: an ID from when it was last made due, which tells whether records have been lost since.
 	Issued uint64 `json:",omitzero"`
+	// Recopy says that it emptied a replica whose first copy began again. It needs erasing, but no restore should repeat it.
+	Recopy bool `json:",omitzero"`
 }
 
 func (d *Drop) key() string {
@@ -46,4 +48,21 @@ func (t *Term) DeleteDrops(ctx context.Context, drops []*Drop) error {
 		}
 	}
 	return nil
+}
+
+// Departure says that a table has been dropped which shared rows with others by restores, and which off-site points may still have.
+// Its record stays for good. There is one for each origin, so each takes a restore.
+type Departure struct {
+	Origin string // As in Table, or else the table's own name.
+	Latest int64  // When the last such table went, in microseconds.
+}
+
+// Departures returns them all.
+func (r *Registry) Departures(ctx context.Context) ([]Departure, error) {
+	return list[Departure](ctx, r, keyspace.DeparturesPrefix)
+}
+
+// PutDeparture is safe to repeat.
+func (t *Term) PutDeparture(ctx context.Context, d Departure) error {
+	return t.commit(ctx, nil, put(keyspace.DeparturesPrefix+d.Origin, d))
 }

@@ -18,6 +18,8 @@ type ListDropsRequest struct {
 	Name string
 	// Since, unless it is zero, asks instead for those that may have landed after a time, in all tables that have had the name.
 	Since int64 `cbor:",omitempty"`
+	// ForSite, unless it is empty, is the ID of a cluster that is making a replica. The reply has the drops that it needs, without their callers.
+	ForSite string `cbor:",omitempty"`
 }
 
 // ListDropsReply has the drops oldest first.

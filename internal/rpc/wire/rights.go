@@ -103,6 +103,9 @@ func needOfTableCall(method string, request any) Need {
 	case string(Compact):
 		return Need{Right: access.Admin, Table: request.(*CompactRequest).Name}
 	case string(ListDrops):
+		if r := request.(*ListDropsRequest); r.ForSite != "" {
+			return Need{Right: access.Follow, Table: r.Name}
+		}
 		return Need{Right: access.Admin, Table: request.(*ListDropsRequest).Name}
 	case string(EnableStream), string(DisableStream):
 		return Need{Right: access.Admin, Table: request.(*StreamChange).Name}

@@ -39,6 +39,9 @@ const (
 	// Followed by a table's ID and a drop's. The value is a registry.Drop.
 	DropsPrefix = Root + "drops/"
 
+	// Followed by the name of a table that others were restored from. The value is a registry.Departure.
+	DeparturesPrefix = Root + "departures/"
+
 	// A key here, followed by a table's ID, is a registry.Erasure.
 	ErasuresPrefix = Root + "erasures/"
 
