@@ -34,7 +34,10 @@ type backgroundQuery struct {
 
 // start runs ask, unless it is running or began less than a pause ago. It needs r.mu.
 func (r *relays) start(q *backgroundQuery, now time.Time, pause time.Duration, ask func() bool) {
-	if q.running || now.Sub(q.began) < pause {
+	if q.running {
+		return
+	} else if left := pause - now.Sub(q.began); left > 0 {
+		r.putOff = min(r.putOff, left)
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), learnTimeout)
@@ -56,10 +59,16 @@ func (q *backgroundQuery) worthWaiting(now time.Time) <-chan struct{} {
 	return q.overdue
 }
 
+// relist follows a sign that the groups have changed. The servers of one machine leave them one by one. It needs r.mu.
+func (r *relays) relist(now time.Time) {
+	r.outdated = true
+	r.start(&r.listing, now, r.pollEvery()/4, r.list)
+}
+
 // list fetches the groups. Servers keep their readings.
 func (r *relays) list() bool {
 	began := time.Now()
-	listed, err := r.askGroups()
+	listed, err := askInformant(r, wire.RelayGroups, &rpc.None{})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.absent = err != nil && time.Since(began) < promptRead && !errs.Is(err, errs.Busy); err != nil {
@@ -78,34 +87,38 @@ func (r *relays) list() bool {
 	}
 	for _, m := range r.members {
 		if !slices.Equal(had[m], m.group) {
+			m.relay.reading.began = time.Time{} // It has other members to tell of.
 			r.tell()
 		}
-		if m.group == nil && had[m] != nil {
+		if m.group != nil {
+			m.dead = false
+		} else if had[m] != nil {
 			m.server.Doubt()
-			m.reachedBy, m.relay.up = nil, false
+			m.reachedBy, m.relay.up, m.dead = nil, false, !m.wanted.IsZero()
 		}
 	}
 	r.listed, r.outdated = true, false
 	return true
 }
 
-// askGroups prefers the relay that has last given readings, since any other node would cost a connection.
-func (r *relays) askGroups() (*[][]string, error) {
+// askInformant prefers the relay that has last given readings, since any other node would cost a connection.
+func askInformant[Request, Reply any](r *relays, method rpc.Method[Request, Reply], request *Request) (*Reply, error) {
 	r.mu.Lock()
 	informant := r.informant
-	r.informant = nil
 	r.mu.Unlock()
 	if informant != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
 		defer cancel()
-		if listed, err := wire.RelayGroups.Call(ctx, r.client.pool, informant.Addr, &rpc.None{}); err == nil {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.informant = informant
-			return listed, nil
+		if reply, err := method.Call(ctx, r.client.pool, informant.Addr, request); err == nil {
+			return reply, nil
 		}
+		r.mu.Lock()
+		if r.informant == informant {
+			r.informant = nil
+		}
+		r.mu.Unlock()
 	}
-	return locate.Ask(context.Background(), r.client.directory, wire.RelayGroups, &rpc.None{})
+	return locate.Ask(context.Background(), r.client.directory, method, request)
 }
 
 // read asks a server for its readings, unless it has been asked within a pause. That is longer after a failure. It needs r.mu.
@@ -113,10 +126,11 @@ func (r *relays) read(relay *member, now time.Time, pause time.Duration) {
 	if relay.relay.reading.failed {
 		pause = r.gap()
 	}
+	long := max(pause, r.pollEvery())
 	r.start(&relay.relay.reading, now, pause, func() bool {
 		for request := r.requestFor(relay); ; {
 			readings := r.readFrom(relay.server.Addr, request)
-			if up := r.install(relay, readings); !up || readings.Waited < pause {
+			if up := r.install(relay, readings); !up || readings.Waited < long {
 				return up
 			}
 			// Shares that still wait must not miss their owner's return.
@@ -134,7 +148,7 @@ func (r *relays) requestFor(relay *member) *wire.ReadingsRequest {
 	if relay.relay.up {
 		request.Awaited = relay.relay.awaited
 	}
-	relay.relay.awaited, relay.relay.stale = nil, false
+	relay.relay.awaited, relay.relay.asked, relay.relay.stale = nil, len(request.Awaited) > 0, false
 	return request
 }
 
@@ -164,8 +178,7 @@ func (r *relays) install(relay *member, readings *wire.Readings) (up bool) {
 	}
 	r.informant = relay.server
 	if !slices.EqualFunc(readings.Members, relay.group, func(a wire.Member, b *member) bool { return a.Addr == b.server.Addr }) {
-		r.outdated = true
-		r.start(&r.listing, time.Now(), r.pollEvery(), r.list)
+		r.relist(time.Now())
 	}
 	reached := map[*member]bool{}
 	for _, told := range readings.Members {
@@ -231,6 +244,7 @@ func (r *relays) noteFailure(server *locate.Server, p *part, f *wire.ShareFailur
 	defer r.mu.Unlock()
 	relay, m := r.memberAt(server), r.memberAt(p.server)
 	m.raiseEpoch(p.via.validity.BootID, f.AssignmentEpoch)
+	p.via.cured = f.AssignmentEpoch > p.via.validity.AssignmentEpoch
 	switch e := f.Error; {
 	case e.Forgotten || errs.Silent(e) && !e.Outcome && !f.Logging:
 		m.missedBy(relay)

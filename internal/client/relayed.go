@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/rpc/late"
@@ -30,6 +31,7 @@ type via struct {
 	validity late.ShareValidity
 	copies   once.Copies
 	setBack  bool // Some copy has run out, or has had no answer.
+	cured    bool // It was refused for tablets that have just arrived, and the client now has terms for those.
 	// holder is the exchange whose answer the share waits for. It is nil while the share waits for another.
 	holder *exchange
 }
@@ -104,6 +106,9 @@ func (w *write) settleShare(p *part) bool {
 		}
 		w.pending = append(w.pending, p.overflow...)
 		return true
+	}
+	if p.via.cured { // As after every recovery, when the pauses have grown long.
+		w.retry.backoff = backoff.Backoff{}
 	}
 	if errs.Is(p.err, errs.Unreachable) && w.ctx.Err() == nil { // That says nothing against the place of its rows.
 		p.err = errNoRelay

@@ -49,16 +49,19 @@ type relays struct {
 	width  int
 	uplink uplink
 
-	mu        sync.Mutex // Guards the fields below, and the members.
-	members   map[*locate.Server]*member
-	listing   backgroundQuery
-	informant *locate.Server // The relay to ask for the groups. It may be nil.
-	listed    bool           // The groups have come.
-	outdated  bool           // They seem to have changed.
-	absent    bool           // The cluster has promptly refused to list them, so waiting does not help.
-	writers   int            // The most that a relay has lately said it has.
+	mu         sync.Mutex // Guards the fields below, and the members.
+	members    map[*locate.Server]*member
+	listing    backgroundQuery
+	informant  *locate.Server // The relay to ask for the groups. It may be nil.
+	listed     bool           // The groups have come.
+	outdated   bool           // They seem to have changed.
+	absent     bool           // The cluster has promptly refused to list them, so waiting does not help.
+	writers    int            // The most that a relay has lately said it has.
+	recoveries map[ids.Table]*recoveries
 	// nextTrial is when the client may next turn to an owner before its patience has run out.
 	nextTrial time.Time
+	// putOff is the least time for which start has put off a question, since ways last set it.
+	putOff time.Duration
 	// news is closed, and dropped, when a share that had no way may have one. It is nil unless somebody waits.
 	news chan struct{}
 }
@@ -75,6 +78,7 @@ type member struct {
 	// wanted is when a share first found no way to it, and trialAt the earliest that one may go direct then. It is zero while there is a way.
 	wanted, trialAt time.Time
 	direct          bool // Its shares go direct until there is a way again.
+	dead            bool // It has left the groups while there was no way to it.
 	slowness        slowness
 
 	relay relayState
@@ -86,6 +90,7 @@ type relayState struct {
 	stale    bool      // New ones may cure a refusal.
 	writers  int
 	awaited  []string // The members that shares have wanted of it since it was last asked.
+	asked    bool     // It was then asked to wait for some.
 	reading  backgroundQuery
 	nextMove map[ids.Table]uint64
 }
@@ -172,7 +177,9 @@ func (r *relays) wayTo(m *member, follows, now time.Time) (w way) {
 // relayOf returns the first of a group's candidates that is up and reaches an owner, and asks for what it lacks to tell.
 // It looks no further than two that are up and miss the owner, and then says so. One that has been too slow comes last. It needs r.mu.
 func (r *relays) relayOf(m *member, now time.Time) (relay *member, missed bool, soon <-chan struct{}) {
-	if m.group == nil || r.outdated {
+	if r.outdated {
+		r.relist(now)
+	} else if m.group == nil {
 		r.start(&r.listing, now, r.pollEvery(), r.list)
 	}
 	if m.group == nil {
@@ -215,7 +222,11 @@ func (r *relays) await(relay, m *member, now time.Time) {
 	if !slices.Contains(relay.relay.awaited, m.server.Addr) {
 		relay.relay.awaited = append(relay.relay.awaited, m.server.Addr)
 	}
-	r.read(relay, now, r.pollEvery())
+	pause := r.pollEvery()
+	if !relay.relay.asked { // Until it has been, the client would not hear that the member has left.
+		pause = 0
+	}
+	r.read(relay, now, pause)
 }
 
 // ways sets the way of each of some shares. It waits for the answers that are due in a moment. If no share has a way then,
@@ -226,6 +237,7 @@ func (r *relays) ways(ctx context.Context, ways []way, owner func(int) *locate.S
 		none, now := true, time.Now()
 		r.mu.Lock()
 		pause := r.pollEvery()
+		r.putOff = pause
 		for i := range ways {
 			m := r.memberAt(owner(i))
 			w := r.wayTo(m, follows, now)
@@ -240,6 +252,7 @@ func (r *relays) ways(ctx context.Context, ways []way, owner func(int) *locate.S
 			r.news = make(chan struct{})
 		}
 		news := r.news
+		pause = min(pause, r.putOff)
 		r.mu.Unlock()
 
 		switch {

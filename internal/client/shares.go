@@ -289,15 +289,31 @@ func (r *relays) isLast(p *part) bool {
 	return r.memberAt(p.server).group == nil || time.Since(p.via.relaying.Ends) >= once.KeptFor-relayTimeout
 }
 
+var errDead = errs.New(errs.Unreachable, "it has stopped answering its relays, and has lost its tablets")
+
+// isDead reports whether it is no use to ask an owner about a share. A crowd's dials to a silent machine would each take seconds.
+func (r *relays) isDead(owner *locate.Server) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.memberAt(owner).dead
+}
+
 // repeat sends a copy of each of some shares, once it has a way. It leaves those of writes that have ended to abandonRelayed.
 func (c *call) repeat(open []int, pause backoff.Backoff) {
 	relays := &c.queue.client.relays
 	owners, ways := make([]*locate.Server, len(c.parts)), make([]way, len(open))
 	isOver := func(i int) bool { return c.parts[i] == nil || c.parts[i].write.ctx.Err() != nil }
+	dropped := func(i int) bool {
+		if !isOver(i) && relays.isDead(c.parts[i].server) {
+			c.giveUp(i, errDead)
+			return true
+		}
+		return isOver(i)
+	}
 	for len(open) > 0 {
 		_ = pause.Wait(context.Background()) // That never ends.
 		c.mu.Lock()
-		open = slices.DeleteFunc(open, isOver)
+		open = slices.DeleteFunc(open, dropped)
 		for _, i := range open {
 			owners[i] = c.parts[i].server
 		}
@@ -310,7 +326,7 @@ func (c *call) repeat(open []int, pause backoff.Backoff) {
 		var left []int
 		c.mu.Lock()
 		for n, i := range open {
-			if isOver(i) {
+			if dropped(i) {
 				continue
 			}
 			own := ways[n].direct || relays.isLast(c.parts[i]) || c.parts[i].write.hasLostPatience()

@@ -424,13 +424,28 @@ func (t *Table) route(ctx context.Context, m *locate.Map, servers []*locate.Serv
 	if len(unsure) == 0 {
 		return nil
 	}
-	err := m.FindAll(ctx, unsure, row)
+	if m.Follow(unsure, row) {
+		if unsure = m.Route(servers, row); len(unsure) == 0 {
+			return nil
+		}
+	}
+	awaited := t.client.relays.recovering(ctx, m, servers, unsure)
+	if m.Follow(unsure, row) {
+		unsure = m.Route(servers, row)
+	}
+	err := m.FindAll(ctx, slices.DeleteFunc(unsure, func(i int) bool { return awaited[servers[i]] }), row)
 	if errs.Is(err, errs.NotFound) {
 		clear(servers)
 		return t.unlessDropped(m, err)
 	}
 	// All at once again, lest two entries of one row see different maps.
-	if m.Route(servers, row); !slices.Contains(servers, nil) {
+	m.Route(servers, row)
+	for i, server := range servers {
+		if awaited[server] {
+			servers[i] = nil
+		}
+	}
+	if !slices.Contains(servers, nil) {
 		return nil
 	}
 	return cmp.Or(err, locate.ErrNoOwner)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/cluster/reassigned"
 	"github.com/terntables/tern/internal/master/balancer"
 	"github.com/terntables/tern/internal/master/checker"
 	"github.com/terntables/tern/internal/master/clustertime"
@@ -43,6 +44,7 @@ func (m *master) handleCalls(calls *rpc.Server) {
 	handle(m, calls, wire.GetStatusBeforeStop, self, (*leader).status)
 
 	probeMaster.Handle(calls, m.probe)
+	reassigned.Fetch.Handle(calls, m.reassigned)
 	wire.HandleReadClock(calls, m.Clock)
 	timeOf := func(l *leader) *clustertime.Service { return l.time }
 	handle(m, calls, wire.ConfirmTime, timeOf, (*clustertime.Service).Confirm)
@@ -184,6 +186,14 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 			return reply, err
 		})
 	})
+}
+
+// reassigned gives only hints, so it need not wait for the storage nodes as handle does.
+func (m *master) reassigned(_ context.Context, request *reassigned.Request) (*reassigned.Reply, error) {
+	if l := m.leading.Load(); l != nil {
+		return l.assigner.Reassigned(request), nil
+	}
+	return nil, errs.New(errs.NotServing, "%s is not the leading master", m.Name)
 }
 
 // explained says why a call was cancelled, if that was for the end of the term. The error keeps its kind.

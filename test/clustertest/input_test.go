@@ -22,6 +22,7 @@ import (
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/cluster/control"
+	"github.com/terntables/tern/internal/cluster/reassigned"
 	"github.com/terntables/tern/internal/cluster/replay"
 	"github.com/terntables/tern/internal/lsm/tablet"
 	"github.com/terntables/tern/internal/meta/catalog"
@@ -257,6 +258,8 @@ func (r *rig) samples() map[string]any {
 		string(wire.DropRows):       wire.DropRowsRequest{Name: "target", Rows: keys.Set{keys.Single(key(1))}},
 		string(wire.Locate):         wire.LocateRequest{Table: at.Table, Key: key(1), Before: true, Ahead: 2},
 		string(wire.Forward):        at,
+		string(wire.Reassigned):     wire.ReassignedRequest{Table: at.Table, Next: 1},
+		string(reassigned.Fetch):    reassigned.Request{Next: 1, Departed: []string{at.Owner.Addr}},
 		string(wire.Unflushed):      wire.UnflushedRequest{Table: at.Table},
 		string(wire.CheckHistory):   wire.Seen{Cluster: "c", Timeline: 1, Revision: 1},
 		string(wire.Write):          wire.WriteRequest{Table: at.Table, Cells: blocktest.Block([]cell.Cell{put}).Encode(nil, block.Fast), Entries: []int{1}},

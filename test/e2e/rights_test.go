@@ -62,7 +62,8 @@ const (
 // allowed has all that is not for admins alone. Native calls with a dot are for nobody.
 var allowed = map[string]string{
 	"label": bearers, "trace": bearers, "timeline": bearers, "elapsed": bearers, "call-off": bearers, "renew-terms": bearers, "confirm-terms": bearers, "inquire": bearers, "tunnel": bearers,
-	"directory": bearers, "history": bearers, "list-tables": bearers, "describe": users, "locate": users, "forward": users, "status": monitors,
+	"directory": bearers, "history": bearers, "list-tables": bearers, "describe": users, "locate": users, "forward": users, "reassigned": users,
+	"status":       monitors,
 	"relay-groups": bearers, "relay-readings": bearers, "relay-write": writers,
 	"unflushed": users, "last-drop": users, "reserve-timestamps": writers, "cluster-time": bearers, "departed": bearers,
 	"read": readers, "reduce": readers, "write": writers, "put-if-absent": writers, "check-and-mutate": updaters, "modify": updaters,

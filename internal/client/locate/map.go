@@ -103,6 +103,8 @@ type Map struct {
 	servers []*Server // By number, as far as entries name them. The first is nil.
 	flights []*flight
 	ahead   int // For the next miss.
+	// reassigned has the latest of each dead server, by its number. They are in order, and none overlap.
+	reassigned map[uint32][]reassignment
 }
 
 // flight is a look-up in progress, which all who want its keys wait for.
@@ -199,6 +201,9 @@ func (m *Map) Moved(moves []wire.Arrival) {
 // is waiting for a server.
 func (m *Map) Find(ctx context.Context, at Place) (Tablet, error) {
 	tablet, sure := m.Cached(at)
+	if !sure && m.follow(1, func(int) Place { return at }) {
+		tablet, sure = m.Cached(at)
+	}
 	if sure {
 		return tablet, nil
 	}

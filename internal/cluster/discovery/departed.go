@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/cluster/reassigned"
 	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/rpc"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -21,12 +23,19 @@ type departures struct {
 	at      atomic.Pointer[map[string]time.Time] // By address.
 }
 
-// handleDeparted has s answer wire.Departed until ctx ends, and gives the node's own pool the same answers.
+// handleDeparted has s answer wire.Departed and wire.Reassigned until ctx ends, and gives the node's own pool the same answers.
 func handleDeparted(ctx context.Context, s *rpc.Server, pool *rpc.Pool, d *departures) {
 	d.at.Store(&map[string]time.Time{})
 	go d.follow(ctx)
 	pool.SetDeparted(func(context.Context) []string { return d.list() })
 	wire.Departed.Handle(s, func(context.Context, *rpc.None) (*[]string, error) { return new(d.list()), nil })
+	ask := func(ctx context.Context, request *reassigned.Request) (*reassigned.Reply, error) {
+		for _, leader := range d.leaders.All() {
+			return reassigned.Fetch.Call(ctx, pool, leader.Addr, request)
+		}
+		return nil, errs.New(errs.NotServing, "no master leads")
+	}
+	wire.Reassigned.Handle(s, (&reassigned.Copy{Ask: ask, Departed: d.list}).Answer)
 }
 
 func (d *departures) follow(ctx context.Context) {

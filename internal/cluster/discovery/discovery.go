@@ -43,7 +43,7 @@ type Timeline struct {
 // Tables is a node's copy of the tables' records.
 type Tables = registry.Mirror[registry.Table]
 
-// Register has s answer wire.GetDirectory, wire.CheckHistory, wire.Describe and wire.Departed until ctx ends.
+// Register has s answer wire.GetDirectory, wire.CheckHistory, wire.Describe, wire.Departed and wire.Reassigned until ctx ends.
 func Register(
 	ctx context.Context, s *rpc.Server, reg *registry.Registry, cat *catalog.Client, pool *rpc.Pool, servers *registry.Mirror[registry.Server], timeline Timeline,
 ) (*Tables, error) {

@@ -17,6 +17,8 @@ type Plan struct {
 	Segments    []wal.Segment
 	Workers     []string // Their addresses.
 	Assignments []Assignment
+	// Unannounced says that the workers do not tell their relays of each tablet, since there are too many.
+	Unannounced bool `cbor:",omitempty"`
 }
 
 // Assignment is one tablet of a Plan.

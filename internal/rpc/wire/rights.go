@@ -56,6 +56,8 @@ func NeedOf(method string, request any) Need {
 		return Need{Right: access.ReadWrite, ID: request.(*ModifyRequest).Table}
 	case string(Locate):
 		return Need{Right: access.Any, ID: request.(*LocateRequest).Table}
+	case string(Reassigned):
+		return Need{Right: access.Any, ID: request.(*ReassignedRequest).Table}
 	case string(Forward):
 		return Need{Right: access.Any, ID: request.(*Location).Table}
 	case string(Unflushed):

@@ -144,14 +144,16 @@ func (m *member) heardWithin(age time.Duration, now time.Time) bool {
 	return m.heard != nil && now.Sub(m.heard.At()) < age
 }
 
-// awaitAny returns when one of some servers has just been heard or is no member, when any member has come back, or after wire.ReadingsWait.
+// awaitAny returns when one of some servers has just been heard or is no member, when any member has come back or left, or after wire.ReadingsWait.
 // So a writer's shares for an owner that is away wait at the writer, and cost few calls.
 func (r *Relay) awaitAny(ctx context.Context, addrs []string) {
 	ctx, cancel := context.WithTimeout(ctx, wire.ReadingsWait)
 	defer cancel()
-	for {
+	for members := []*member(nil); ; {
 		r.mu.Lock()
 		r.cut()
+		changed := members != nil && !slices.Equal(members, r.group.members)
+		members = r.group.members
 		now, silent := time.Now(), 0
 		for _, m := range r.group.members {
 			if slices.Contains(addrs, m.addr) && !m.heardWithin(askEvery, now) {
@@ -161,14 +163,15 @@ func (r *Relay) awaitAny(ctx context.Context, addrs []string) {
 		}
 		revived, regrouped := r.revived, r.group.stale
 		r.mu.Unlock()
-		if silent < len(addrs) {
+		if changed || silent < len(addrs) {
 			return
 		}
 		select {
 		case <-time.After(askEvery / 2):
 			continue
-		case <-revived:
 		case <-regrouped:
+			continue
+		case <-revived:
 		case <-ctx.Done():
 		}
 		return

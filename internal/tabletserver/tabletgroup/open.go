@@ -27,13 +27,13 @@ func (tg *Group) Open(rows []catalog.Row, tables map[ids.Table]schema.Table, pla
 	claiming := times.Begin("claim")
 	if plan == nil {
 		defer claiming()
-		_, err := tg.claim(rows, takeOver, tg.serve)
+		_, err := tg.claim(rows, takeOver, tg.serve, true)
 		return err
 	}
 	defer tg.Scheduler.Expedite()()
 	task := tg.Replay.Join(plan, worker, times)
 	defer task.Leave()
-	claimed, err := tg.claim(rows, func(*catalog.Row) {}, tg.holdForReplay)
+	claimed, err := tg.claim(rows, func(*catalog.Row) {}, tg.holdForReplay, !plan.Unannounced)
 	claiming()
 	if err != nil || len(claimed) == 0 {
 		return err
@@ -69,7 +69,8 @@ func (tg *Group) holdForReplay(row *catalog.Row) *tabletState {
 
 // claim commits rows that name this group's owner, with an edit, and puts what open
 // makes of them into the layout.
-func (tg *Group) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*catalog.Row) *tabletState) (claimed []*tabletState, _ error) {
+func (tg *Group) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*catalog.Row) *tabletState, announce bool,
+) (claimed []*tabletState, _ error) {
 	began := time.Now()
 	// Two claims of one row would be the same change, and both would succeed.
 	tg.commits.Lock()
@@ -90,7 +91,7 @@ func (tg *Group) claim(rows []catalog.Row, edit func(*catalog.Row), open func(*c
 			delete(tg.claims, tabletID{row.Table, string(row.Range.Start)})
 		}
 		tg.rearrange(nil, claimed)
-		if tg.Announce != nil && !tg.System {
+		if announce && tg.Announce != nil && !tg.System {
 			tg.Announce(moves...)
 		}
 	}()
