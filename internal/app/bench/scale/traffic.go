@@ -92,7 +92,9 @@ func (r *run) play(ctx context.Context, s stage) (*phaseResult, error) {
 	var ended time.Time
 	traffic := func(ctx context.Context) error {
 		defer func() { ended = time.Now() }()
-		return r.witness.beside(ctx, r.rig.Manifest.WithRole(local.Server), func(ctx context.Context) error { return scenario.Together(ctx, crews...) })
+		return r.witness.beside(ctx, r.rig.Manifest.WithRole(local.Server), r.parts, func(ctx context.Context) error {
+			return scenario.Together(ctx, crews...)
+		})
 	}
 	err := scenario.Together(ctx, traffic, func(ctx context.Context) (err error) {
 		if err := scenario.Together(ctx, r.leadJob(s, phase, began), orNothing(s.each)); err != nil || s.lead == nil {

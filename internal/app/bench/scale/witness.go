@@ -23,6 +23,8 @@ import (
 const (
 	// controlEvery is how often a witness tries the network, and its own clock.
 	controlEvery = 25 * time.Millisecond
+	// All generators together try the network as often as so many would. Their connections would otherwise be a load of their own.
+	trippers = 4
 	// slowestKept is how many scans a phase tells of, and how many batches.
 	slowestKept = 3
 )
@@ -110,7 +112,7 @@ func (w *witness) follow(ctx context.Context, kept *[]slowRequest) (_ context.Co
 
 // beside forgets what the witness has seen, and runs the controls for as long as a job does.
 // A bare round trip is a connection to some server, which its kernel answers.
-func (w *witness) beside(ctx context.Context, servers []local.Node, job scenario.Job) error {
+func (w *witness) beside(ctx context.Context, servers []local.Node, parts int, job scenario.Job) error {
 	w.mu.Lock()
 	w.scans, w.batches, w.trips, w.lags = nil, nil, nil, nil
 	w.mu.Unlock()
@@ -131,7 +133,8 @@ func (w *witness) beside(ctx context.Context, servers []local.Node, job scenario
 		_ = backoff.Sleep(ctx, controlEvery) // The job tells if ctx has ended.
 		return nil
 	}
-	return scenario.Beside(ctx, controlEvery, trip, func(ctx context.Context) error { return scenario.Beside(ctx, controlEvery, lag, job) })
+	tripEvery := controlEvery * time.Duration(max(parts/trippers, 1))
+	return scenario.Beside(ctx, tripEvery, trip, func(ctx context.Context) error { return scenario.Beside(ctx, controlEvery, lag, job) })
 }
 
 // testify returns the slowest requests since beside was called.

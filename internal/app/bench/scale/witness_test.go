@@ -32,7 +32,7 @@ func TestTheWitnessTellsWhatHeldARequest(t *testing.T) {
 	defer func() { _ = listener.Close() }()
 	addr := listener.Addr().String()
 	w := witness{Store: deserted{client: client.New(rpc.NewPool(rpc.TCP{}), nil)}}
-	_ = w.beside(t.Context(), []local.Node{{Addr: addr}}, func(ctx context.Context) error {
+	_ = w.beside(t.Context(), []local.Node{{Addr: addr}}, 1, func(ctx context.Context) error {
 		ctx, done := w.follow(ctx, &w.batches)
 		defer done()
 		if conn, err := (rpc.TCP{}).Dial(ctx, addr); err == nil {
