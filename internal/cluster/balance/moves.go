@@ -98,9 +98,10 @@ func Moves(servers []Server, limit int, last []Move) []Move {
 	if len(servers) < 2 {
 		return nil
 	}
-	p := &planner{servers: slices.Clone(servers), taken: map[[2]int]bool{}, limit: limit}
+	p := &planner{servers: slices.Clone(servers), limit: limit}
 	var total Weight
 	for _, s := range servers {
+		p.taken = append(p.taken, make([]bool, len(s.Movable)))
 		total.add(s.Weight, 1)
 	}
 	meanLoad, meanSize := total.load()/float64(len(servers)), total.size()/float64(len(servers))
@@ -144,7 +145,7 @@ func nextToNothing(carried, gap float64, tablets int) bool {
 
 type planner struct {
 	servers []Server // With the moves so far.
-	taken   map[[2]int]bool
+	taken   [][]bool // By server and offer.
 	moves   []Move
 	limit   int
 }
@@ -156,24 +157,36 @@ func (p *planner) even(measure func(Weight) float64, mean, slack float64, begun 
 	for i := range order {
 		order[i] = i
 	}
-	for ; len(p.moves) < p.limit; begun = true {
+	// A server that has found no taker is passed over while others find some. Each look costs its offers times the servers.
+	stuck := map[int]bool{}
+	for len(p.moves) < p.limit {
 		within := slack
 		if begun {
 			within /= 2
 		}
 		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(off(b), off(a)) })
-		move, found := Move{}, false
+		move, found, passedOver := Move{}, false, len(stuck) > 0
 		for i := 0; i < len(order) && !found; i++ {
+			from := order[i]
+			if stuck[from] {
+				continue
+			}
 			for j := len(order) - 1; j > i && !found; j-- {
-				from, to := order[i], order[j]
+				to := order[j]
 				if gap := off(from) - off(to); (off(from) > within || off(to) < -within) && gap > within && !p.servers[to].Full {
 					move, found = p.best(from, to, gap, measure, allowed)
 				}
 			}
+			if !found && begun {
+				stuck[from] = true
+			}
 		}
-		if !found {
+		if !found && !passedOver {
 			return
+		} else if !found {
+			clear(stuck)
 		}
+		begun = true
 		for n := 0; found && n < Convoy && len(p.moves) < p.limit; n++ {
 			p.take(move)
 			// More follow while both servers are far off, and neither would pass the mean.
@@ -190,7 +203,7 @@ func (p *planner) take(move Move) {
 	from.add(tablet, -1)
 	to.add(tablet, 1)
 	from.Hot, to.Hot = max(from.Hot-tablet.HotLoad(), 0), to.Hot+tablet.HotLoad()
-	p.taken[[2]int{move.From, move.Tablet}] = true
+	p.taken[move.From][move.Tablet] = true
 	p.moves = append(p.moves, move)
 }
 
@@ -202,7 +215,7 @@ func (p *planner) best(from, to int, gap float64, measure func(Weight) float64,
 	for i, tablet := range p.servers[from].Movable {
 		w := measure(tablet)
 		useful := w <= usefulShare*gap && !nextToNothing(w, gap, p.servers[from].Tablets)
-		if left := math.Abs(gap - 2*w); useful && left < least && !p.taken[[2]int{from, i}] &&
+		if left := math.Abs(gap - 2*w); useful && left < least && !p.taken[from][i] &&
 			allowed(&p.servers[from], tablet, &p.servers[to]) {
 			move, found, least = Move{From: from, Tablet: i, To: to}, true, left
 		}
