@@ -168,6 +168,7 @@ type followerState struct {
 
 	undecided bool // Set if they have one that is proposed, and the node takes part in the vote and has no objection.
 
+	asked      kv.Revision // At which it last read the masters' history.
 	proposal   timeline.ID // The latest that the node has seen,
 	proposedAt time.Time   // when it first did,
 	voted      bool        // and whether it has voted on it.
@@ -239,8 +240,8 @@ func (f *Follower) Run(ctx context.Context) error {
 		if now.proposal != before.proposal {
 			retry = backoff.Backoff{} // The masters are back, and the vote takes milliseconds.
 		}
-		if errors.Is(now.err, errOthersVoting) {
-			f.giveWay(ctx, time.Since(now.began))
+		if errors.Is(now.err, errOthersVoting) && f.giveWay(ctx, &now) {
+			retry = backoff.Backoff{}
 		}
 		_ = retry.Wait(ctx)
 	}
@@ -257,16 +258,28 @@ func (f *Follower) logProgress(before, now *followerState) {
 	}
 }
 
-// giveWay rests after a slow check, until the vote may have ended. A thousand nodes that ask again and again are what makes a vote slow.
-func (f *Follower) giveWay(ctx context.Context, took time.Duration) {
-	const slowCheck, restsPerCheck = 20 * time.Millisecond, 8
-	if took > slowCheck {
-		select {
-		case <-f.recheck:
-		case <-time.After(min(restsPerCheck*took, checkEvery)):
-		case <-ctx.Done():
-		}
+// giveWay rests after a slow check, and reports whether the vote has ended meanwhile. A thousand nodes that ask again and again are what makes a vote slow.
+func (f *Follower) giveWay(ctx context.Context, s *followerState) (ended bool) {
+	const slowCheck = 20 * time.Millisecond
+	if time.Since(s.began) <= slowCheck {
+		return false
 	}
+	ctx, cancel := context.WithTimeout(ctx, checkEvery)
+	defer cancel()
+	changed := make(chan struct{})
+	go func() {
+		for range f.raw.kv.Watch(kv.Unchecked(ctx), keyspace.HistoryKey, s.asked) { // It only ends the rest, so any member may say so.
+			close(changed)
+			return
+		}
+	}()
+	select {
+	case <-changed:
+		return true
+	case <-f.recheck:
+	case <-ctx.Done():
+	}
+	return false
 }
 
 func (f *Follower) rest(ctx context.Context, pause time.Duration) {
@@ -296,7 +309,7 @@ func (f *Follower) check(ctx context.Context, s followerState) followerState {
 	}
 	masters, err := f.identity(ctx, s.seen)
 	replacedSince := cmp.Or(s.replacedSince, time.Now())
-	s.barred, s.refused, s.undecided, s.replacedSince = true, nil, false, time.Time{}
+	s.barred, s.refused, s.undecided, s.replacedSince, s.asked = true, nil, false, time.Time{}, masters.Revision
 	switch {
 	case err != nil && errs.KindOf(err) == errs.Unknown:
 		s.err = fmt.Errorf("check that they run, that 'tern init' has been run, and that --etcd has their --etcd-listen addresses: %w", err)

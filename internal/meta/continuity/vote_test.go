@@ -74,3 +74,32 @@ func TestBugStorageNodesThatMissAVoteCompeteForTheBallot(t *testing.T) {
 		})
 	}
 }
+
+// slowReads makes every check a slow one.
+type slowReads struct{ kv.Store }
+
+func (s slowReads) List(ctx context.Context, prefix string) ([]kv.Entry, kv.Revision, error) {
+	time.Sleep(checkEvery / 8)
+	return s.Store.List(ctx, prefix)
+}
+
+func TestANodeThatRestsDuringAVoteHearsOfItsEndAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, store := t.Context(), memkv.New()
+		masters := recordsIn(store)
+		testkit.Check(t, masters.Found(ctx, "CLUSTER"))
+		node := NewFollower(slowReads{store}, FollowerConfig{Name: "server", Log: slog.Default(), Entered: func(timeline.ID) {}})
+		go func() { _ = node.Run(ctx) }()
+		time.Sleep(checkEvery / 4)
+
+		proposed, err := masters.Identity(ctx)
+		testkit.Check(t, err)
+		confirmed := proposed.History
+		confirmed.State = timeline.Confirmed
+		testkit.Check(t, masters.ReplaceHistory(ctx, proposed, confirmed))
+		time.Sleep(checkEvery / 4)
+		testkit.Check(t, node.Waiting())
+		testkit.Equal(t, "the checks", node.last.Load().check, 2)
+		time.Sleep(checkEvery)
+	})
+}

@@ -20,6 +20,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	grpcbackoff "google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/notify"
@@ -202,7 +203,11 @@ func (c *Client) Txn(ctx context.Context, conditions []kv.Unchanged, ops ...kv.O
 func (c *Client) Watch(ctx context.Context, prefix string, after kv.Revision) iter.Seq[[]kv.Entry] {
 	return func(yield func([]kv.Entry) bool) {
 		// A member that is cut off from its leader would leave the watch silent.
-		ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+		ctx := clientv3.WithRequireLeader(ctx)
+		if kv.IsUnchecked(ctx) { // Watches with the same metadata share a stream, and a member checks that only when it opens.
+			ctx = metadata.AppendToOutgoingContext(ctx, uncheckedHeader, "1")
+		}
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		// If steer ends the watch, it goes on from where it was.
 		next := int64(after) + 1

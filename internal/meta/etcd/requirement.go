@@ -19,6 +19,7 @@ const (
 	RequiredKeyHeader      = "tern-required-key"
 	RequiredRevisionHeader = "tern-required-revision"
 	VoterHeader            = "tern-voter"
+	uncheckedHeader        = "tern-unchecked"
 )
 
 const (

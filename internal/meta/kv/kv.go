@@ -99,7 +99,7 @@ type Requiring interface {
 
 type uncheckedKey struct{}
 
-// Unchecked returns a context whose calls carry no Requirement. It is not for Watch.
+// Unchecked returns a context whose calls carry no Requirement.
 func Unchecked(ctx context.Context) context.Context {
 	return context.WithValue(ctx, uncheckedKey{}, true)
 }

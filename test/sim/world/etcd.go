@@ -121,11 +121,7 @@ func call[T any](ctx context.Context, e etcd, what, key string, land func(contex
 	if ctx.Err() != nil {
 		return none, fmt.Errorf("etcd: %w", ctx.Err())
 	}
-	w := e.world
-	required := e.required.Load()
-	if kv.IsUnchecked(ctx) {
-		required = nil
-	}
+	w, required := e.world, e.requirement(ctx)
 	var value T
 	answered := make(chan error, 1)
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
@@ -155,6 +151,13 @@ func call[T any](ctx context.Context, e etcd, what, key string, land func(contex
 	case <-ctx.Done():
 		return none, fmt.Errorf("etcd: %w", ctx.Err())
 	}
+}
+
+func (e etcd) requirement(ctx context.Context) *kv.Requirement {
+	if kv.IsUnchecked(ctx) {
+		return nil
+	}
+	return e.required.Load()
 }
 
 func (e etcd) Get(ctx context.Context, key string) (kv.Entry, error) {
@@ -188,7 +191,7 @@ func (e etcd) Watch(ctx context.Context, prefix string, after kv.Revision) iter.
 	w := e.world
 	return func(yield func([]kv.Entry) bool) {
 		var run *etcdRun
-		if backoff.Until(ctx, func() (err error) { run, err = w.reach(e.required.Load()); return err }) != nil {
+		if backoff.Until(ctx, func() (err error) { run, err = w.reach(e.requirement(ctx)); return err }) != nil {
 			return
 		}
 		ctx, cancel := context.WithCancel(ctx)
