@@ -8,6 +8,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/ids"
+	"github.com/terntables/tern/internal/base/parallel"
 	"github.com/terntables/tern/internal/meta/internal/keyspace"
 	"github.com/terntables/tern/internal/meta/kv"
 	"github.com/terntables/tern/internal/rpc/wire"
@@ -85,7 +86,18 @@ func (r *Registry) Segments(ctx context.Context, log ids.Log) ([]Segment, error)
 	return list[Segment](ctx, r, logPrefix(log))
 }
 
-// AllSegments returns the segments of all logs.
+// SegmentsOf returns the segments of some logs, each as of a moment of its own.
+func (r *Registry) SegmentsOf(ctx context.Context, logs []ids.Log) ([]Segment, error) {
+	const listsAtOnce = 8
+	lists := make([][]Segment, len(logs))
+	err := parallel.Times(ctx, listsAtOnce, len(logs), func(ctx context.Context, i int) (err error) {
+		lists[i], err = r.Segments(ctx, logs[i])
+		return err
+	})
+	return slices.Concat(lists...), err
+}
+
+// AllSegments returns the segments of all logs. In a large cluster that is megabytes, so it is not for a thing that every node does.
 func (r *Registry) AllSegments(ctx context.Context) ([]Segment, error) {
 	return list[Segment](ctx, r, keyspace.SegmentsPrefix)
 }

@@ -183,7 +183,7 @@ func (s *store) removeLeftOverMarks(ctx context.Context) error {
 		return nil
 	}
 	return s.insist(ctx, func() error {
-		segments, err := s.Registry.AllSegments(ctx)
+		segments, err := s.Registry.SegmentsOf(ctx, logsOf(maps.Keys(leftOver)))
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/meta/registry"
 	"github.com/terntables/tern/internal/storage/disk"
 	"github.com/terntables/tern/internal/storage/journal"
 	"github.com/terntables/tern/internal/storage/storefmt"
@@ -99,16 +102,23 @@ func (s *store) replayJournals(ctx context.Context, entries []disk.Entry) error 
 	if len(journals) == 0 {
 		return nil
 	}
-	if err := s.insist(ctx, func() error { return s.learnSegments(ctx, entries) }); err != nil {
-		return err
-	}
-	segments := map[storefmt.Name]bool{}
-	for name := range s.marks {
-		segments[name] = true
+	for _, e := range entries {
+		if name, ok := storefmt.ParseName(e.Name); ok && name.Segment {
+			s.learnSegment(name)
+		}
 	}
 	for _, id := range journals {
-		u := s.noteUnreplayed(&unreplayed{id: id, earlier: true, segments: maps.Clone(segments)})
-		if err := s.replay(u); err != nil {
+		contents, unread := journal.Read(s.FS, id)
+		if err := s.insist(ctx, func() error { return s.learnAbsent(ctx, contents, unread) }); err != nil {
+			return err
+		}
+		u := &unreplayed{id: id, earlier: true, segments: map[storefmt.Name]bool{}}
+		s.mu.Lock()
+		for name := range s.marks {
+			u.segments[name] = true
+		}
+		s.mu.Unlock()
+		if err := s.replayContents(s.noteUnreplayed(u), contents, unread); err != nil {
 			s.Log.Warn("cannot replay a journal yet, so this node's copies of some logs cannot be read", "file", id, "error", err)
 			s.replaying.Go(func() { s.keepReplaying(ctx, u) })
 		}
@@ -116,28 +126,42 @@ func (s *store) replayJournals(ctx context.Context, entries []disk.Entry) error 
 	return nil
 }
 
-// learnSegments gives an entry in s.marks to each segment that a journal may have records of. One may have been
+// learnSegment gives a segment an entry in s.marks, if it has none.
+func (s *store) learnSegment(name storefmt.Name) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, known := s.marks[name]; !known {
+		s.marks[name] = marked{}
+	}
+}
+
+// learnAbsent learns the segments that have no file, and that a journal may have records of. One may have been
 // moved away with its mark, and only the registry can tell that from a deletion.
-func (s *store) learnSegments(ctx context.Context, entries []disk.Entry) error {
-	recorded, err := s.Registry.AllSegments(ctx)
-	learn := func(name storefmt.Name) {
-		if _, known := s.marks[name]; !known {
-			s.marks[name] = marked{}
-		}
+func (s *store) learnAbsent(ctx context.Context, contents journal.Contents, unread error) (err error) {
+	var recorded []registry.Segment
+	if unread != nil || contents.Unbounded {
+		recorded, err = s.Registry.AllSegments(ctx)
+	} else {
+		named := slices.AppendSeq(slices.Collect(maps.Keys(contents.Lengths)), maps.Keys(contents.Records))
+		s.mu.Lock()
+		absent := slices.DeleteFunc(named, func(name storefmt.Name) bool { _, known := s.marks[name]; return known })
+		s.mu.Unlock()
+		recorded, err = s.Registry.SegmentsOf(ctx, logsOf(slices.Values(absent)))
 	}
 	for _, seg := range recorded {
-		for _, holder := range seg.Holders {
-			if holder.Name == s.Name && holder.Run != 0 {
-				learn(storefmt.Segment(seg.File, seg.Group))
-			}
-		}
-	}
-	for _, e := range entries {
-		if name, ok := storefmt.ParseName(e.Name); ok && name.Segment {
-			learn(name)
+		if slices.ContainsFunc(seg.Holders[:], func(h registry.Holder) bool { return h.Name == s.Name && h.Run != 0 }) {
+			s.learnSegment(storefmt.Segment(seg.File, seg.Group))
 		}
 	}
 	return err
+}
+
+func logsOf(segments iter.Seq[storefmt.Name]) []ids.Log {
+	logs := map[ids.Log]bool{}
+	for name := range segments {
+		logs[name.Log()] = true
+	}
+	return slices.Collect(maps.Keys(logs))
 }
 
 func (s *store) keepReplaying(ctx context.Context, u *unreplayed) {
@@ -175,8 +199,12 @@ func (s *store) forgetJournal(u *unreplayed) {
 
 // replay copies what a journal has of its segments to their own files and marks, and then removes it.
 // Damaged records are lost, which the marks show. But the journal is kept while it may be all that has a segment's bytes.
-func (s *store) replay(u *unreplayed) (failure error) {
+func (s *store) replay(u *unreplayed) error {
 	contents, unread := journal.Read(s.FS, u.id)
+	return s.replayContents(u, contents, unread)
+}
+
+func (s *store) replayContents(u *unreplayed, contents journal.Contents, unread error) (failure error) {
 	names := s.learnContents(u, contents, unread)
 	restored := parallel.Map(restoresAtOnce, names, func(name storefmt.Name) error { return s.restore(name, contents) })
 	for i, name := range names {

@@ -22,8 +22,10 @@ const (
 	scrubEvery = 5 * time.Second
 	// handInTimeout keeps one call that is lost from holding up the next.
 	handInTimeout = 5 * time.Second
-	// handInAtOnce is how many notes are on their way together. If more are due, one listing is cheaper than a look-up for each.
+	// handInAtOnce is how many logs' notes are on their way together.
 	handInAtOnce = 32
+	// openAtOnce is how many segments of a log take records during a roll.
+	openAtOnce = 2
 )
 
 // receipt says that the registry has been told of a note.
@@ -42,18 +44,13 @@ func (b *Book) HandIn(ctx context.Context) error {
 		last, told := b.receipts[segment]
 		return told && last.synced == synced && time.Since(last.at) < b.linger
 	})
-	wanted, err := b.wanted(ctx, due)
-	if err != nil {
-		return err
+	byLog := map[ids.Log][]storefmt.Name{}
+	for segment := range due {
+		byLog[segment.Log()] = append(byLog[segment.Log()], segment)
 	}
-	segments := slices.Collect(maps.Keys(due))
-	failures := parallel.Map(handInAtOnce, segments, func(segment storefmt.Name) error {
-		if !wanted(segment) {
-			return nil
-		}
-		return b.tell(ctx, segment, due[segment])
-	})
-	for i, segment := range segments {
+	logs := slices.Collect(maps.Values(byLog))
+	failures := slices.Concat(parallel.Map(handInAtOnce, logs, func(segments []storefmt.Name) []error { return b.handInLog(ctx, segments, due) })...)
+	for i, segment := range slices.Concat(logs...) {
 		if failures[i] == nil {
 			b.noteTold(segment, due[segment])
 		}
@@ -67,24 +64,27 @@ func (b *Book) HandIn(ctx context.Context) error {
 	return cmp.Or(failures...)
 }
 
-// wanted returns a test of whether the registry may have a use for a note: its segment is open, or about to be. After a restart few are.
-func (b *Book) wanted(ctx context.Context, due notes) (func(storefmt.Name) bool, error) {
-	if len(due) <= handInAtOnce {
-		return func(storefmt.Name) bool { return true }, nil
+// handInLog tells the registry of those notes of one log that it may have a use for: their segment is open, or about to be.
+// After a restart few are. It returns a failure for each note, or nil.
+func (b *Book) handInLog(ctx context.Context, segments []storefmt.Name, due notes) []error {
+	failures := make([]error, len(segments))
+	var head, latest uint64
+	var unread error
+	sifted := len(segments) > openAtOnce
+	if sifted {
+		asking, cancel := context.WithTimeout(ctx, handInTimeout)
+		defer cancel()
+		head, unread = b.registry.Head(asking, segments[0].Log())
+		for _, segment := range segments {
+			latest = max(latest, head, segment.File.Seq)
+		}
 	}
-	recorded, err := b.registry.AllSegments(ctx)
-	open, latest := map[storefmt.Name]bool{}, map[ids.Log]uint64{}
-	for _, seg := range recorded {
-		name := storefmt.Segment(seg.File, seg.Group)
-		open[name], latest[name.Log()] = !seg.Closed, max(latest[name.Log()], seg.File.Seq)
+	for i, segment := range segments {
+		if failures[i] = unread; unread == nil && (!sifted || segment.File.Seq == head || segment.File.Seq == latest) {
+			failures[i] = b.tell(ctx, segment, due[segment])
+		}
 	}
-	for name := range due {
-		latest[name.Log()] = max(latest[name.Log()], name.File.Seq)
-	}
-	return func(name storefmt.Name) bool {
-		isOpen, isRecorded := open[name]
-		return isOpen || !isRecorded && name.File.Seq == latest[name.Log()]
-	}, err
+	return failures
 }
 
 func (b *Book) tell(ctx context.Context, segment storefmt.Name, synced [registry.Copies]int64) error {

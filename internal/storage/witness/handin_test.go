@@ -32,6 +32,12 @@ func (c *countedReads) Get(ctx context.Context, key string) (kv.Entry, error) {
 	return c.Store.Get(ctx, key)
 }
 
+func (c *countedReads) List(ctx context.Context, prefix string) ([]kv.Entry, kv.Revision, error) {
+	entries, revision, err := c.Store.List(ctx, prefix)
+	c.reads.Add(int64(len(entries)))
+	return entries, revision, err
+}
+
 // beginLog returns what closes a new log's open segment, if it has one, and opens another.
 func beginLog(t *testing.T, reg *registry.Registry) (roll func(seq uint64) storefmt.Name) {
 	lease, err := reg.NewLease(t.Context(), time.Hour)
@@ -50,10 +56,13 @@ func beginLog(t *testing.T, reg *registry.Registry) (roll func(seq uint64) store
 	}
 }
 
-// B276.
+// B276, and B1331: so did each record of another log.
 func TestBugEachOldNoteCostsReadsOfTheRegistry(t *testing.T) {
 	etcd, book := &countedReads{Store: memkv.New()}, open(t, disk.NewMemory().Mount())
 	book.registry = registry.New(etcd)
+	for range 100 {
+		beginLog(t, book.registry)(1)
+	}
 	current := beginLog(t, book.registry)(1000)
 	next, old, forgotten := current, current, current
 	next.File.Seq, forgotten.File.Writer = 1001, 999
