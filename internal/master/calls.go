@@ -120,6 +120,9 @@ var worksWithoutStores = []string{
 	string(monitor.GetOverview), string(monitor.GetHeat), string(monitor.GetEvents), string(monitor.GetTablets), string(wire.GetTop),
 }
 
+// listsRecords has the calls whose answers say that whatever they leave out does not exist.
+var listsRecords = []string{string(wire.ListTables), string(wire.ListBackups), string(wire.ListTokens)}
+
 // showsCluster has the calls that say how the cluster is. A leader that has lost etcd does not know.
 var showsCluster = []string{
 	string(wire.GetStatus), string(wire.Check), string(wire.GetTop), string(monitor.GetOverview), string(monitor.GetHeat), string(monitor.GetTablets),
@@ -154,6 +157,11 @@ func handle[Part, Request, Reply any](m *master, calls *rpc.Server, method rpc.M
 			if err := m.files.CheckRecords(ctx); err != nil {
 				return nil, err
 			}
+			defer func(ctx context.Context) { // Before it says that something is absent. The call may have waited through a restore of etcd.
+				if errs.Is(err, errs.NotFound) || err == nil && slices.Contains(listsRecords, string(method)) {
+					err = cmp.Or(m.files.CheckRecords(ctx), err)
+				}
+			}(ctx)
 		}
 		if slices.Contains(awaitsFounding, string(method)) {
 			if err := l.offsite.AwaitFoundingTables(ctx); err != nil {

@@ -259,6 +259,7 @@ func (s *server) connect(ctx context.Context, calls *rpc.Server) error {
 			return err
 		},
 	)
+	var _ sstable.Named = s.files
 	var _ sstable.Starter = s.files // Without it, each cold block would need a goroutine.
 	s.cache = sstable.NewCache(s.files, s.CacheBytes)
 	return err

@@ -211,6 +211,43 @@ func upgradeWithABucket(t *testing.T, commit string) {
 	mustBeTheSame()
 }
 
+// B1287. The two files have no salt, and one layout.
+func TestBugAnEarlierVersionsFileWithAnothersBytesIsRead(t *testing.T) {
+	c, bucket := newBucketCluster(t, setup{binary: testkit.EarlierProgram(t, "5206ee07")})
+	c.must("flushing", c.tern("compact", "t"))
+	var paths []string
+	for _, table := range []string{"one", "two"} {
+		before := bucket.Files(".sorted")
+		c.must("creating a table", c.tern("table", "create", table, "f"))
+		c.must("writing", c.tern("put", table, "row", "f:q=in-"+table, "--timestamp", "2026-01-01T00:00:00Z"))
+		c.must("flushing", c.tern("flush", table))
+		for path := range bucket.Files(".sorted") {
+			if data, _ := os.ReadFile(path); before[path] == 0 && bytes.Contains(data, []byte("in-"+table)) {
+				paths = append(paths, path)
+			}
+		}
+	}
+	if len(paths) != 2 {
+		t.Fatalf("the two rows are in the files %q", paths)
+	}
+	c.stop("server1")
+	c.stop(c.members...)
+	other, err := os.ReadFile(paths[0])
+	testkit.Check(t, errors.Join(err, os.WriteFile(paths[1], other, 0o600)))
+	c.binary = currentBinary(t)
+	c.start(c.members...)
+	c.must("reading the sound table", c.within(timeout, func() error { return c.tern("get", "one", "row") }))
+	c.must("reading the other", c.within(timeout, func() error {
+		out, err := c.run(timeout, nil, "get", "two", "row", "--timeout", "3s")
+		if err == nil {
+			t.Fatalf("the row is %s", out)
+		} else if !strings.Contains(err.Error(), "damaged") {
+			return err
+		}
+		return nil
+	}))
+}
+
 func TestUpgradeKilledAtEveryStepFrom54a231f(t *testing.T)  { upgradeKilledAtEveryStep(t, "54a231f") }
 func TestUpgradeKilledAtEveryStepFrom5206ee07(t *testing.T) { upgradeKilledAtEveryStep(t, "5206ee07") }
 func TestUpgradeKilledAtEveryStepFrom043d5399(t *testing.T) { upgradeKilledAtEveryStep(t, "043d5399") }

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -143,21 +144,45 @@ func TestBugAFileWithAnOlderOnesBytesIsRead(t *testing.T) {
 // B720. The old site knows nothing of the pin but its name.
 func TestBugACollectorTrustsAPinWithALaterPointsBytes(t *testing.T) {
 	t.Parallel()
+	simulateSites(t, calm(), shortHistory, (*sites).overwriteAPin)
+}
+
+// B1285. The same, and the name does not say when the point ended.
+func TestBugACollectorTrustsAnEarlierPinWithALaterPointsBytes(t *testing.T) {
+	t.Parallel()
 	simulateSites(t, calm(), shortHistory, func(s *sites) {
-		s.churn(6)
-		s.syncCopy()
-		site := s.found(s.bucket, offsite.Choice{URL: s.url}, 0)
-		fetch := site.withholdFiles()
-		site.must(site.awaitRestore())
+		s.earlierPins = true
+		s.overwriteAPin()
+
+		time.Sleep(2 * time.Minute)
+		before := s.bucket.Objects(s.url + "/parts/")
+		s.churn(1)
+		later := s.bucket.Objects(s.url + "/parts/")
+		maps.DeleteFunc(later, func(name string, _ []byte) bool { return before[name] != nil })
 		s.churn(12)
-		pin := s.url + "/" + s.offsiteStatus().Pins[0]
-		sound := s.bucket.Objects(pin)[pin]
-		for range 12 { // A pin whose own objects have gone would stop the collector.
-			s.overwrite(strings.TrimPrefix(pin, s.url+"/"), pointsIn(s.bucket, s.url)[0].String())
-			s.churn(1)
+		for name := range later {
+			if len(s.bucket.Objects(name)) == 0 {
+				return
+			}
 		}
-		s.bucket.Set(pin, sound)
-		fetch()
-		s.recorded.require(site, recordedTable, site.offsiteStatus().Restore.Point)
+		t.Errorf("the collector keeps all %d parts that are later than the pin", len(later))
 	})
+}
+
+func (s *sites) overwriteAPin() {
+	s.churn(6)
+	s.syncCopy()
+	site := s.found(s.bucket, offsite.Choice{URL: s.url}, 0)
+	fetch := site.withholdFiles()
+	site.must(site.awaitRestore())
+	s.churn(12)
+	pin := s.url + "/" + s.offsiteStatus().Pins[0]
+	sound := s.bucket.Objects(pin)[pin]
+	for range 12 { // A pin whose own objects have gone would stop the collector.
+		s.overwrite(strings.TrimPrefix(pin, s.url+"/"), pointsIn(s.bucket, s.url)[0].String())
+		s.churn(1)
+	}
+	s.bucket.Set(pin, sound)
+	fetch()
+	s.recorded.require(site, recordedTable, site.offsiteStatus().Restore.Point)
 }

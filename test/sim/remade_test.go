@@ -7,6 +7,11 @@ import (
 	"time"
 
 	"github.com/terntables/tern"
+	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/client"
+	"github.com/terntables/tern/internal/model/keys"
+	"github.com/terntables/tern/internal/rpc"
+	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/sim/world"
 )
 
@@ -70,4 +75,40 @@ func TestBugAReplacedServerMakesNoReadMissANewTable(t *testing.T) {
 			})
 		})
 	}
+}
+
+// B1284. A gateway's client knows the owner, which misses a change to the table.
+func TestBugAGatewayGoesByNoOtherServersMemoryOfATable(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		gateways := make([]*client.Client, 20) // Each asks the nodes that it knows in an order of its own.
+		host := st.NewHost("gateway").Start()
+		for i := range gateways {
+			pool := rpc.NewPool(host)
+			defer pool.Close()
+			gateways[i] = client.New(pool, []string{st.receiver.Name})
+			_, err := gateways[i].Table(notes).Count(st.within(serviceLimit), client.Query{Ranges: keys.Set{{}}})
+			st.must(err)
+		}
+		defer maroon(st.trial, nil, st.owner)()
+		time.Sleep(longAbsence)
+		st.awaitWorkers()
+		st.must(st.admin.AlterTable(st.within(serviceLimit), notes, tern.DropFamily("f"), tern.AddFamily("g", tern.Rule{})))
+		time.Sleep(time.Second)
+		for _, gateway := range gateways {
+			if err := gateway.CheckFamilies(st.within(serviceLimit), notes, "f"); !errs.Is(err, errs.Invalid) {
+				t.Fatalf("a family that has been dropped gives %v", err)
+			}
+		}
+	})
+}
+
+// B1284.
+func TestBugAServerThatHasLostEtcdNamesNoTableFromMemory(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		defer st.sever(hostsOf(st.receiver), []*world.Host{st.Etcd})()
+		time.Sleep(longAbsence)
+		if _, err := wire.Describe.Call(st.within(time.Second), st.pool, st.receiver.Name, &wire.TableName{Name: notes, Lately: true}); err == nil {
+			t.Error("it has described the table")
+		}
+	})
 }

@@ -259,3 +259,41 @@ func TestBugNoTableIsDeniedByRestoredRecords(t *testing.T) {
 		}
 	})
 }
+
+// B1286: the restore comes in the middle of a call, just before its read of the records.
+func TestBugNoTableIsDeniedByRecordsThatAreRestoredDuringTheCall(t *testing.T) {
+	for name, ask := range map[string]func(context.Context, *tern.Client) (denied bool){
+		"describe": func(ctx context.Context, c *tern.Client) bool {
+			_, err := c.DescribeTable(ctx, "new")
+			return errors.Is(err, tern.ErrNotFound)
+		},
+		"flush": func(ctx context.Context, c *tern.Client) bool {
+			return errors.Is(c.Flush(ctx, "new"), tern.ErrNotFound)
+		},
+		"list": func(ctx context.Context, c *tern.Client) bool {
+			tables, err := c.ListTables(ctx)
+			return err == nil && !strings.Contains(fmt.Sprint(tables), "new")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, calm(), func(st *stage) {
+				defer st.sever(hostsOf(st.stores...), []*world.Host{st.Etcd})()
+				old := st.CopyEtcd()
+				st.must(st.admin.CreateTable(st.within(serviceLimit), tern.Schema{Name: "new", Families: []tern.Family{{Name: "f"}}}))
+				oldRecordsBump(st, old)()
+				var called atomic.Bool // The leader's chores list the tables too.
+				restored := st.before(func(s world.Step) bool {
+					called.CompareAndSwap(false, slices.Contains([]string{"describe", "flush", "list-tables"}, s.What))
+					return called.Load() && s.To == st.Etcd && strings.HasPrefix(s.On, "/tern/tables/")
+				}, func() func() {
+					st.RestartEtcd(old, func(kv.Store) {})
+					return func() {}
+				})
+				if ask(st.within(time.Second), st.admin) {
+					t.Error("the table was acknowledged, and is said not to exist")
+				}
+				st.await(restored)
+			})
+		})
+	}
+}

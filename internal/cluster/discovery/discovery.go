@@ -36,7 +36,7 @@ type Timeline struct {
 	Anchor func(context.Context, schema.Table) error
 	// InDoubt, if not nil, reports without waiting that they may not be.
 	InDoubt func() bool
-	// Stale, if not nil, reports that the node has not heard from etcd for a while. Clients are then to ask another for the directory.
+	// Stale, if not nil, reports that the node has not heard from etcd for a while. It then answers nothing from memory.
 	Stale func() bool
 }
 
@@ -57,8 +57,9 @@ func Register(
 	}
 	handleDeparted(ctx, s, pool, &departures{servers: servers, leaders: leaders})
 	inDoubt := func() bool { return timeline.InDoubt != nil && timeline.InDoubt() }
+	stale := func() bool { return timeline.Stale != nil && timeline.Stale() }
 	wire.GetDirectory.Handle(s, func(ctx context.Context, _ *rpc.None) (*wire.Directory, error) {
-		if timeline.Stale != nil && timeline.Stale() {
+		if stale() {
 			return nil, errs.New(errs.Busy, "this server cannot reach the masters")
 		}
 		seen := reg.Seen()
@@ -83,21 +84,21 @@ func Register(
 	describe := func(ctx context.Context, request *wire.TableName) (*schema.Table, error) {
 		known := tables.All()
 		i, found := slices.BinarySearchFunc(known, request.Name, func(t registry.Table, name string) int { return strings.Compare(t.Name, name) })
-		if request.Lately && found && known[i].Stage == registry.Ready && !inDoubt() {
+		if request.Lately && found && known[i].Stage == registry.Ready && !inDoubt() && !stale() {
 			return &known[i].Table, nil
 		}
 		if err := schema.CheckServedName(request.Name); err != nil { // Clients send an empty name to see that the node runs.
 			return nil, err
 		}
-		if err := timeline.Check(ctx); err != nil {
+		read := reg.ReadyTable
+		if request.Unfinished {
+			read = reg.ReadyOrDropping
+		}
+		table, err := read(ctx, request.Name)
+		if err := timeline.Check(ctx); err != nil { // After the read, which may have waited through a restore of etcd.
 			return nil, err
 		}
-		if request.Unfinished {
-			table, err := reg.ReadyOrDropping(ctx, request.Name)
-			return &table.Table, err
-		}
-		table, err := reg.ReadyTable(ctx, request.Name)
-		if err == nil && table.Altering && !request.Lately {
+		if err == nil && table.Altering && !request.Lately && !request.Unfinished {
 			if err := timeline.Anchor(ctx, table.Table); err != nil {
 				return nil, registry.StillAltering(table.Name, err)
 			}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
@@ -192,17 +193,17 @@ func (s Span) Explain(err error) error {
 	return fmt.Errorf("the keys %v: %w", s.Range, err)
 }
 
-// names yields those in a folder within f, in order, without that folder's.
-func (f Folder) names(ctx context.Context, folder string, firstPage int) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
+// list yields the objects in a folder within f, in order. Their names lack that folder's.
+func (f Folder) list(ctx context.Context, folder string, firstPage int) iter.Seq2[s3.Object, error] {
+	return func(yield func(s3.Object, error) bool) {
 		for after, limit := "", firstPage; ; limit = pageNames {
 			page, err := f.Page(ctx, folder, after, limit)
 			if err != nil {
-				yield("", err)
+				yield(s3.Object{}, err)
 				return
 			}
 			for _, o := range page {
-				if after = o.Name; !yield(o.Name, nil) {
+				if after = o.Name; !yield(o, nil) {
 					return
 				}
 			}
@@ -216,15 +217,19 @@ func (f Folder) names(ctx context.Context, folder string, firstPage int) iter.Se
 // Objects lists all that servers have uploaded.
 func (f Folder) Objects(ctx context.Context) (map[Object]bool, error) {
 	objects := map[Object]bool{}
+	return objects, f.eachObject(ctx, func(o Object, _ time.Time) { objects[o] = true })
+}
+
+func (f Folder) eachObject(ctx context.Context, visit func(o Object, written time.Time)) error {
 	for _, folder := range folders {
-		for name, err := range f.names(ctx, folder, pageNames) {
+		for listed, err := range f.list(ctx, folder, pageNames) {
 			if err != nil {
-				return nil, err
+				return err
 			}
-			if o, ok := ParseObject(folder + name); ok {
-				objects[o] = true
+			if o, ok := ParseObject(folder + listed.Name); ok {
+				visit(o, listed.Written)
 			}
 		}
 	}
-	return objects, nil
+	return nil
 }

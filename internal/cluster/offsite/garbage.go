@@ -30,12 +30,12 @@ func (n GarbageName) String() string {
 
 // GarbageLists returns their names, oldest first.
 func (f Folder) GarbageLists(ctx context.Context) (lists []GarbageName, _ error) {
-	for name, err := range f.names(ctx, garbageFolder, pageNames) {
+	for listed, err := range f.list(ctx, garbageFolder, pageNames) {
 		if err != nil {
 			return nil, err
 		}
 		var n GarbageName
-		if _, err := fmt.Sscanf(name, garbageFormat, &n.Point, &n.Run, &n.Generation); err == nil {
+		if _, err := fmt.Sscanf(listed.Name, garbageFormat, &n.Point, &n.Run, &n.Generation); err == nil {
 			lists = append(lists, n)
 		}
 	}

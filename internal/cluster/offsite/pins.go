@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/terntables/tern/internal/base/errs"
 	"github.com/terntables/tern/internal/base/parallel"
@@ -62,13 +63,38 @@ func PinOf(name string) string {
 
 // Pins lists the pins and their claims, each of which keeps a point.
 func (f Folder) Pins(ctx context.Context) (pins []string, _ error) {
-	for name, err := range f.names(ctx, pinsFolder, pageNames) {
+	for listed, err := range f.list(ctx, pinsFolder, pageNames) {
 		if err != nil {
 			return nil, err
 		}
-		pins = append(pins, pinsFolder+name)
+		pins = append(pins, pinsFolder+listed.Name)
 	}
 	return pins, nil
+}
+
+// storeClockSlack is how far the clocks of one store's machines may differ.
+const storeClockSlack = time.Minute
+
+// MarkForUndatedPins calls need with every object that is older than a pin whose name does not date its point. Such a pin may have
+// been overwritten with another point, and nothing would show that. But its own point was complete before it was first written.
+func (f Folder) MarkForUndatedPins(ctx context.Context, need func(Object)) error {
+	var latest time.Time
+	for pin, err := range f.list(ctx, pinsFolder, pageNames) {
+		if err != nil {
+			return err
+		}
+		if _, dated := endedOf(pinsFolder + pin.Name); !dated && pin.Written.After(latest) {
+			latest = pin.Written
+		}
+	}
+	if latest.IsZero() {
+		return nil
+	}
+	return f.eachObject(ctx, func(o Object, written time.Time) {
+		if written.Sub(latest) <= storeClockSlack {
+			need(o)
+		}
+	})
 }
 
 // Pin keeps all that a point needs until the pin is deleted. The original is that point, or another pin of it.

@@ -53,8 +53,8 @@ func (p *Point) requireName(name string) error {
 // Points yields the points, newest first.
 func (f Folder) Points(ctx context.Context) iter.Seq2[PointName, error] {
 	return func(yield func(PointName, error) bool) {
-		for name, err := range f.names(ctx, pointsFolder, firstPoints) {
-			if n, ok := parsePointName(pointsFolder + name); (err != nil || ok) && !yield(n, err) {
+		for listed, err := range f.list(ctx, pointsFolder, firstPoints) {
+			if n, ok := parsePointName(pointsFolder + listed.Name); (err != nil || ok) && !yield(n, err) {
 				return
 			}
 		}

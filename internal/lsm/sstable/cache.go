@@ -21,6 +21,11 @@ type Source interface {
 	ReadAt(ctx context.Context, f ids.File, off int64, p []byte, verify func([]byte) error) error
 }
 
+// Named is a Source that can tell whether a file has another's bytes. A section with no salt cannot.
+type Named interface {
+	CheckName(ctx context.Context, f ids.File) error
+}
+
 // Starter is a Source that can ask for bytes now, and take them later. One
 // goroutine can then wait for the blocks of several sections at once.
 type Starter interface {

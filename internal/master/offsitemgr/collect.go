@@ -164,6 +164,9 @@ func (m *Manager) sweep(ctx context.Context, folder offsite.Folder, s wire.Offsi
 			return fmt.Errorf("nothing is deleted until %s can be read, or is deleted: %w", kept, err)
 		}
 	}
+	if err := folder.MarkForUndatedPins(ctx, func(o offsite.Object) { delete(garbage, o) }); err != nil {
+		return err
+	}
 	if _, err := m.newestOwn(ctx, folder); err != nil { // A clone may have been given the folder during the pass.
 		return err
 	}

@@ -38,6 +38,15 @@ func (c *Client) ReadAt(ctx context.Context, f ids.File, off int64, p []byte, ve
 	return c.startRead(ctx, volume.Keepers(), storefmt.Sorted(f), off, len(p)).Finish(p, verify)
 }
 
+// CheckName is that of sstable.Named. Storage nodes check a file's trailer by themselves, so it asks only a bucket.
+func (c *Client) CheckName(ctx context.Context, f ids.File) error {
+	if !f.Volume.InBucket() {
+		return nil
+	}
+	trailer := make([]byte, storefmt.TrailerBytes)
+	return c.ReadAt(ctx, f, -storefmt.TrailerBytes, trailer, func(p []byte) error { return storefmt.CheckNamed(p, f) })
+}
+
 // DamagedReads counts those of ReadAt that have found a file in the bucket damaged or missing. No storage node tells of such a file.
 func (c *Client) DamagedReads() int64 { return c.damagedReads.Load() }
 

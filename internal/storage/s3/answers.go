@@ -150,6 +150,9 @@ func checkRange(asked string, answer *http.Response) error {
 	if answer.StatusCode == http.StatusOK && answer.Header.Get("ETag") != "" && err != nil { // A range may cover the whole object.
 		first, last, size, err = 0, answer.ContentLength-1, answer.ContentLength, nil
 	}
+	if from < 0 { // The last so many were asked for.
+		from, to = max(size+from, 0), size-1
+	}
 	switch {
 	case strings.HasPrefix(answer.Header.Get("Content-Type"), "text/html"):
 		return errors.New("it is a web page")

@@ -26,6 +26,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -180,7 +181,7 @@ func (b *Bucket) explain(doing, name string, err error) error {
 	return errs.New(kind, "%s %s/%s: %w%s", doing, b.url, name, err, advice)
 }
 
-// Get returns n bytes of an object, or fewer if it ends first.
+// Get returns n bytes of an object, or fewer if it ends first. With an offset of -n they are its last.
 func (b *Bucket) Get(ctx context.Context, name string, off int64, n int) (data []byte, err error) {
 	err = b.reads.pass(ctx, n >= largeReadBytes, func(ctx context.Context) error {
 		data, err = race(ctx, max(b.hedge.After(n), probeEvery), func(ctx context.Context) ([]byte, error) { return b.get(ctx, name, off, n) })
@@ -191,7 +192,11 @@ func (b *Bucket) Get(ctx context.Context, name string, off int64, n int) (data [
 
 func (b *Bucket) get(ctx context.Context, name string, off int64, n int) ([]byte, error) {
 	var options minio.GetObjectOptions
-	if err := options.SetRange(off, off+int64(n)-1); err != nil {
+	first, last := off, off+int64(n)-1
+	if off < 0 {
+		first, last = 0, off
+	}
+	if err := options.SetRange(first, last); err != nil {
 		return nil, err
 	}
 	body, info, _, err := b.core.GetObject(ctx, b.name, b.prefix+name, options)
@@ -262,6 +267,8 @@ func checksum(data []byte) string {
 type Object struct {
 	Name  string
 	Bytes int64
+	// Written is by the store's clock.
+	Written time.Time
 }
 
 // List yields, in order, the objects whose names come after a string.

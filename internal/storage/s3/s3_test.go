@@ -81,7 +81,7 @@ func TestListingAndDeletingSeveralPages(t *testing.T) {
 	}
 	var names []string
 	for o, err := range b.List(t.Context(), "10049") {
-		if testkit.Check(t, err); o != (s3.Object{Name: fmt.Sprint(10050 + len(names)), Bytes: 1}) {
+		if testkit.Check(t, err); o.Name != fmt.Sprint(10050+len(names)) || o.Bytes != 1 {
 			t.Fatalf("entry %d is %v", len(names), o)
 		}
 		names = append(names, o.Name)

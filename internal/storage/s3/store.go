@@ -64,7 +64,7 @@ func (b *Bucket) Page(ctx context.Context, folder, after string, limit int) (pag
 			} else if len(page) > 0 && name <= page[len(page)-1].Name { // The store may have made several answers of it.
 				return errDisorder
 			}
-			if page = append(page, Object{name, o.Size}); len(page) == limit {
+			if page = append(page, Object{name, o.Size, o.LastModified}); len(page) == limit {
 				return nil
 			}
 		}

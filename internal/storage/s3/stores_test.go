@@ -49,7 +49,7 @@ func checkStore(t *testing.T, server *s3test.Server) {
 		check func(*testing.T, *s3test.Server, *s3.Bucket)
 	}{
 		{"uploads", checkUploads}, {"listings", checkListings}, {"absence", checkAbsence},
-		{"damage", checkDamageOnTheWay}, {"versioning", checkVersioning},
+		{"tails", checkTails}, {"damage", checkDamageOnTheWay}, {"versioning", checkVersioning},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			defer server.Set(nil)
@@ -91,12 +91,25 @@ func checkListings(t *testing.T, _ *s3test.Server, b *s3.Bucket) {
 				want = append(want, s3.Object{Name: rest, Bytes: 1})
 			}
 		}
-		if got, err := b.Page(t.Context(), folder, after, limit); err != nil || !slices.Equal(got, want) {
+		same := func(got, want s3.Object) bool {
+			return got.Name == want.Name && got.Bytes == want.Bytes && !got.Written.IsZero()
+		}
+		if got, err := b.Page(t.Context(), folder, after, limit); err != nil || !slices.EqualFunc(got, want, same) {
 			t.Errorf("%q after %q has %d objects %v, and not %d %v: %v", folder, after, len(got), got[:min(len(got), 1)], len(want), want[:min(len(want), 1)], err)
 		}
 	}
 	testkit.Check(t, b.Delete(t.Context(), append(names[1:], "missing")))
 	testkit.Equal(t, "what is left", fmt.Sprint(list("")), fmt.Sprint(names[:1]))
+}
+
+func checkTails(t *testing.T, _ *s3test.Server, b *s3.Bucket) {
+	object := noise(100)
+	testkit.Check(t, b.Put(t.Context(), "o", object))
+	for _, n := range []int{1, 36, 100} {
+		if got, err := b.Get(t.Context(), "o", int64(-n), n); err != nil || !slices.Equal(got, object[len(object)-n:]) {
+			t.Errorf("the last %d bytes are %x: %v", n, got, err)
+		}
+	}
 }
 
 func checkAbsence(t *testing.T, server *s3test.Server, b *s3.Bucket) {

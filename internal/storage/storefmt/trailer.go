@@ -43,6 +43,15 @@ func (d *Digest) Trailer(f ids.File) []byte {
 	return append(append(b, trailerMagic...), version)
 }
 
+// CheckNamed fails with errs.Corrupt unless a trailer names a file. It leaves out the volume, which a restore changes.
+func CheckNamed(trailer []byte, f ids.File) error {
+	const from, to = 4, 20
+	if want := new(Digest).Trailer(f); !bytes.Equal(trailer[from:to], want[from:to]) {
+		return errs.New(errs.Corrupt, "the trailer of %v is another file's", Sorted(f))
+	}
+	return nil
+}
+
 // CopySorted copies a sorted file with its trailer. It fails with errs.Corrupt
 // if what it has copied is not the whole of f.
 func CopySorted(to io.Writer, from io.ReaderAt, f ids.File) error {

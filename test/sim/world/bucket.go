@@ -37,15 +37,20 @@ const (
 type Bucket struct {
 	mu      sync.Mutex
 	objects map[string][]byte
+	times   map[string]time.Time // When each was last written.
 	faults  []*func(what, name string) BucketFault
 	written func(name string)
 }
 
 // NewBucket returns an empty bucket.
-func NewBucket() *Bucket { return &Bucket{objects: map[string][]byte{}} }
+func NewBucket() *Bucket { return &Bucket{objects: map[string][]byte{}, times: map[string]time.Time{}} }
 
 // Clone returns a bucket with the same objects, and no faults.
-func (b *Bucket) Clone() *Bucket { return &Bucket{objects: b.Objects("")} }
+func (b *Bucket) Clone() *Bucket {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return &Bucket{objects: maps.Clone(b.objects), times: maps.Clone(b.times)}
+}
 
 // Objects returns those whose names have a prefix. Nobody may change their bytes.
 func (b *Bucket) Objects(prefix string) map[string][]byte {
@@ -64,8 +69,9 @@ func (b *Bucket) Objects(prefix string) map[string][]byte {
 func (b *Bucket) Set(name string, data []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.objects[name] = data; data == nil {
+	if b.objects[name], b.times[name] = data, time.Now(); data == nil {
 		delete(b.objects, name)
+		delete(b.times, name)
 	}
 }
 
@@ -159,6 +165,9 @@ func (s store) Get(ctx context.Context, name string, off int64, n int) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
+	if off < 0 {
+		off = max(int64(len(data))+off, 0)
+	}
 	if off >= int64(len(data)) {
 		return nil, errs.New(errs.NotFound, "there is no byte %d of %s%s", off, s.prefix, name)
 	}
@@ -181,9 +190,11 @@ func (s store) Page(ctx context.Context, folder, after string, limit int) (page 
 	if err := s.do(ctx, "bucket.list", folder, func() { objects = s.bucket.Objects(s.prefix + folder) }); err != nil {
 		return nil, err
 	}
+	s.bucket.mu.Lock()
+	defer s.bucket.mu.Unlock()
 	for _, url := range slices.Sorted(maps.Keys(objects)) {
 		if name := strings.TrimPrefix(url, s.prefix+folder); name > after && len(page) < limit {
-			page = append(page, s3.Object{Name: name, Bytes: int64(len(objects[url]))})
+			page = append(page, s3.Object{Name: name, Bytes: int64(len(objects[url])), Written: s.bucket.times[url]})
 		}
 	}
 	return page, nil
@@ -228,7 +239,7 @@ func (u *upload) Finish() error {
 	return u.store.do(u.ctx, "bucket.put", u.name, func() {
 		b, name := u.store.bucket, u.store.prefix+u.name
 		b.mu.Lock()
-		b.objects[name] = u.Bytes()
+		b.objects[name], b.times[name] = u.Bytes(), time.Now()
 		written := b.written
 		b.mu.Unlock()
 		if written != nil {
