@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/terntables/tern/internal/base/errs"
+	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/client/locate"
 	"github.com/terntables/tern/internal/client/window"
 	"github.com/terntables/tern/internal/model/schema"
@@ -37,6 +38,7 @@ type shared struct {
 	pool            *rpc.Pool
 	directory       *locate.Directory
 	maps            sync.Map           // From name to *locate.Map, of tables found to exist.
+	dropped         sync.Map           // From name to the ID of its last map, until the name has been asked for again.
 	naming          singleflight.Group // By table name.
 	probing         singleflight.Group // By address.
 	queues          lanes[destination, *queue]
@@ -136,7 +138,7 @@ func (t *Table) openByName(ctx context.Context) (*locate.Map, error) {
 		var mine bool
 		result := c.naming.DoChan(t.name, func() (any, error) {
 			mine = true
-			table, err := locate.Ask(context.Background(), c.directory, wire.Describe, &wire.TableName{Name: t.name, Lately: true})
+			table, err := c.askName(t.name)
 			if err != nil {
 				return nil, err
 			}
@@ -158,6 +160,16 @@ func (t *Table) openByName(ctx context.Context) (*locate.Map, error) {
 	}
 }
 
+// askName takes a node's word from memory, unless that names a table which has just been found dropped. The same node may be the first to answer for ever.
+func (c *Client) askName(name string) (*schema.Table, error) {
+	dropped, some := c.dropped.LoadAndDelete(name)
+	table, err := locate.Ask(context.Background(), c.directory, wire.Describe, &wire.TableName{Name: name, Lately: true})
+	if err == nil && some && table.ID <= dropped.(ids.Table) {
+		return locate.Ask(context.Background(), c.directory, wire.Describe, &wire.TableName{Name: name})
+	}
+	return table, err
+}
+
 // unlessDropped passes on the error of a look-up. But if the table is gone,
 // another may have its name by now, which the next attempt will find out.
 func (t *Table) unlessDropped(m *locate.Map, err error) error {
@@ -169,7 +181,9 @@ func (t *Table) unlessDropped(m *locate.Map, err error) error {
 
 // forget has the next attempt ask which table has the name, and returns the refusal of this one.
 func (t *Table) forget(m *locate.Map) error {
-	t.client.maps.CompareAndDelete(t.name, m)
+	if t.client.maps.CompareAndDelete(t.name, m) {
+		t.client.dropped.Store(t.name, m.Table())
+	}
 	return errs.New(errs.NotServing, "table %q has been dropped", t.name)
 }
 

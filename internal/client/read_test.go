@@ -266,6 +266,22 @@ func TestBugANodeThatNamesAnEarlierTableEndsNoScan(t *testing.T) {
 	})
 }
 
+// B1288.
+func TestBugAMemoryThatLagsForGoodKeepsNoClientFromANewTable(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *wiretest.Cluster, table *client.Table) {
+		earlier := c.ID()
+		c.Describing = func(request *wire.TableName, described *schema.Table) {
+			if request.Lately {
+				described.ID = earlier
+			}
+		}
+		c.Recreate("m")
+		fill(c)
+		all := client.Query{Ranges: keys.Set{{}}}
+		wantRows(t, table, all, expected(all))
+	})
+}
+
 func TestADamagedAnswerIsReadAgain(t *testing.T) {
 	inCluster(t, func(t *testing.T, c *wiretest.Cluster, table *client.Table) {
 		fill(c)

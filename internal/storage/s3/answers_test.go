@@ -97,7 +97,8 @@ func TestBugOnlyAWholeOrderedListingOfTheFolderIsBelieved(t *testing.T) {
 			for _, name := range []string{"pins/a b+c", "pins/é%41"} {
 				testkit.Check(t, b.Put(t.Context(), name, noise(1)))
 			}
-			if page, err := b.Page(t.Context(), "pins/", "", 10); fmt.Sprint(page) != "[{a b+c 1} {é%41 1}]" {
+			page, err := b.Page(t.Context(), "pins/", "", 10)
+			if len(page) != 2 || page[0].Name != "a b+c" || page[1].Name != "é%41" || page[0].Bytes != 1 || page[1].Bytes != 1 {
 				t.Fatalf("the store lists %v: %v", page, err)
 			}
 			server.Set(editListings(edit))
