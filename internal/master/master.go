@@ -100,6 +100,8 @@ type Config struct {
 	Members  kv.Members      // Those of the etcd that the masters embed. Nil with an outside one.
 	Notes    disk.FS         // Where it keeps notes for logs: see package witness. May be nil.
 
+	CPUTime func() time.Duration // If not nil, returns what the process has used.
+
 	LeaseTTL     time.Duration
 	CollectEvery time.Duration // The least time between two rounds of collection.
 	LostAfter    time.Duration // How long a storage node may be away before others take its place.
@@ -396,7 +398,7 @@ func (l *leader) start(servers *registry.Mirror[registry.Server], drains *regist
 		}
 	})
 	l.Go(func() {
-		if slow := detector.WatchLatency(l.serverMgr, l.master.Name); slow {
+		if slow := detector.WatchLatency(l.serverMgr, l.master.Name, l.master.CPUTime); slow {
 			l.resign(errSlow)
 		}
 	})

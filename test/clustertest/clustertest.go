@@ -173,6 +173,8 @@ type Parts struct {
 	Clock    clock.Machine // May be nil.
 	Notes    disk.FS       // A master's. May be nil.
 
+	CPUTime func() time.Duration // The same.
+
 	// These are for a server that has a gateway: see tabletserver.Config.
 	Gate         *admit.Gate // Nil gives the server one of its own.
 	GatewayLease *tabletserver.GatewayLease
@@ -186,7 +188,7 @@ func (o Options) RunMaster(ctx context.Context, p Parts) error {
 		Serve: func(ctx context.Context, calls *rpc.Server) { calls.Serve(ctx, p.Listener) },
 		Name:  p.Name, Addr: p.Listener.Addr().String(), Registry: p.Registry, Pool: p.Pool, Notes: p.Notes, LeaseTTL: o.LeaseTTL,
 		CollectEvery: o.CollectEvery, LostAfter: o.LostAfter, BucketHold: o.BucketHold, SiftFrom: o.SiftFrom,
-		Clock: p.Clock, Log: p.Log, Ready: func(func() error) {
+		Clock: p.Clock, CPUTime: p.CPUTime, Log: p.Log, Ready: func(func() error) {
 			if p.Ready != nil {
 				p.Ready()
 			}

@@ -262,6 +262,7 @@ type node struct {
 	*world.Host
 	cluster *cluster
 	run     program
+	cpuTime atomic.Int64 // What it is told that it has used.
 
 	mu      sync.Mutex
 	holds   int
@@ -281,6 +282,7 @@ func (n *node) start() {
 	parts := clustertest.Parts{
 		Name: n.Name, Listener: listener, Pool: rpc.NewPool(process),
 		Log: n.cluster.diary.logger(n.Name, process.Dead()), Abort: process.Dead(), Clock: n.Host,
+		CPUTime: func() time.Duration { return time.Duration(n.cpuTime.Load()) },
 	}
 	go func() {
 		err := n.run(ctx, parts, process)

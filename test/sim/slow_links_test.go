@@ -121,6 +121,24 @@ func TestASlowLeaderStaysIfNoMasterWouldDoBetter(t *testing.T) {
 	}
 }
 
+// B1332. Its work fills its link or its cores, as the next leader's would. Once that work is done, it has no such excuse.
+func TestBugALeaderThatIsSlowFromItsOwnWorkResigns(t *testing.T) {
+	onStage(t, calm(), func(st *stage) {
+		work := func(cores float64, lasting time.Duration) {
+			const step = 10 * time.Millisecond
+			for range lasting / step {
+				time.Sleep(step)
+				st.master.cpuTime.Add(int64(cores * float64(step)))
+			}
+		}
+		defer st.master.DelaySending(200 * time.Millisecond)()
+		work(4, 30*time.Second)
+		testkit.Equal(t, "the resignations while it works", st.diary.count("it has resigned"), 0)
+		work(0.2, 15*time.Second)
+		testkit.Equal(t, "the resignations afterwards", st.diary.count("it has resigned"), 1)
+	})
+}
+
 func (st *stage) otherMaster() *node {
 	if st.masters[0] == st.master {
 		return st.masters[1]

@@ -242,7 +242,7 @@ func (m *masterNode) serve(ctx context.Context, reg *registry.Registry, members 
 	return master.Run(ctx, master.Config{
 		Name: m.Name, Addr: m.addr, Registry: reg, Pool: m.pool, Members: members, Notes: notes, Keyring: m.tokens(),
 		LeaseTTL: c.LeaseTTL, CollectEvery: c.CollectEvery, LostAfter: c.LostAfter, Log: m.Log, Ready: m.readyUnless,
-		Metrics: m.metrics, Bucket: c.Bucket, Place: place, Clock: machineClock(),
+		Metrics: m.metrics, Bucket: c.Bucket, Place: place, Clock: machineClock(), CPUTime: tuning.CPUTime,
 		Serve: func(ctx context.Context, calls *rpc.Server) {
 			m.serving.Store(calls)
 			<-ctx.Done()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/master/detector/judge"
 	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/meta/registry"
@@ -19,6 +20,8 @@ const (
 	slowRead = 100 * time.Millisecond
 	// prompterBy is the factor by which that one must be faster, so that two masters do not take turns.
 	prompterBy = 4
+	// A leader that uses busyCores, or half of those that it has, may be slow from its own work. So would the next be, and it would begin that work again.
+	busyCores = 3.0
 )
 
 // etcdLatency has a master read from etcd, and say how long that took.
@@ -39,17 +42,18 @@ func timeRead(ctx context.Context, reg *registry.Registry) (time.Duration, error
 }
 
 // WatchLatency returns true once etcd is always slow for the leader, whose name is self, and another master would do better.
-// Otherwise it returns false at the end of the term.
-func WatchLatency(servers *servermgr.Manager, self string) (slow bool) {
+// Otherwise it returns false at the end of the term. cpuTime, unless it is nil, returns what the process has used.
+func WatchLatency(servers *servermgr.Manager, self string, cpuTime func() time.Duration) (slow bool) {
 	var masters *registry.Mirror[registry.Leader] // Once they are needed, etcd may be too slow to list them.
 	if backoff.Until(servers.Ctx, func() (err error) { masters, err = servers.Registry.MirrorMasters(servers.Ctx); return err }) != nil {
 		return false
 	}
 	var reads []time.Duration // The slow ones in a row.
+	wasBusy := watchLoad(cpuTime)
 	for outdone := false; backoff.Sleep(servers.Ctx, reachEvery/judge.Rounds) == nil; {
 		took, _ := timeRead(servers.Ctx, servers.Registry) // One that has timed out is slow too.
 		switch reads = append(reads, took); {
-		case took < slowRead:
+		case wasBusy() || took < slowRead:
 			reads, outdone = nil, false
 			_ = backoff.Sleep(servers.Ctx, reachEvery/2)
 		case outdone: // And not because etcd has just become prompt for all.
@@ -59,6 +63,20 @@ func WatchLatency(servers *servermgr.Manager, self string) (slow bool) {
 		}
 	}
 	return false
+}
+
+// watchLoad returns a function that reports whether the process has been busy since it was last called.
+func watchLoad(cpuTime func() time.Duration) (wasBusy func() bool) {
+	if cpuTime == nil {
+		return func() bool { return false }
+	}
+	since, before := time.Now(), cpuTime()
+	return func() bool {
+		now, used := time.Now(), cpuTime()
+		cores := (used - before).Seconds() / now.Sub(since).Seconds()
+		since, before = now, used
+		return cores >= min(busyCores, float64(workclass.Cores())/2)
+	}
 }
 
 // anyPrompter reports whether another master reads from etcd within a limit, and reaches as much as the leader does.

@@ -78,14 +78,13 @@ type coreTimes struct {
 // read changes nothing if it fails. Some sandboxes report no idle time at all.
 func (t *coreTimes) read() bool {
 	var allowed unix.CPUSet
-	var usage unix.Rusage
 	stat, err := os.ReadFile("/proc/stat")
-	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil || unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil {
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
 		return false
 	}
 	idle := idleTime(string(stat), allowed.IsSet)
 	if idle > 0 {
-		*t = coreTimes{time.Now(), idle, time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+		*t = coreTimes{time.Now(), idle, CPUTime()}
 	}
 	return idle > 0
 }
