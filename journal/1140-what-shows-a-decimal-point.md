@@ -39,3 +39,5 @@ A column shows its decimal point by an earlier number such as `1.5`, if it has h
 in the column or, if that has no whole number, by a fraction such as `52.50001` in another, unless the file has a number such as `1.234.567`. A pipe cannot, since it is read only once.
 
 The rule for separators holds for all of them, and for binary values. So prefer `#` to a sign that names have, such as `-` or `/`. A field with no separator after it needs `:text` too, unless it is the last.
+
+Since [B1290](bugs/3290-b1290-a-latitude-settled-an-odometers-point.md), another column settles nothing.

@@ -14,7 +14,7 @@ A file with tabs or bars is read a second time when such a number first comes, a
 
 ## Test
 
-`transfer.TestBugAFileWithTabsMayShowItsDecimalPointAnywhere`.
+`transfer.TestBugAFileWithTabsMayShowItsDecimalPointAnywhereInTheColumn`.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -144,4 +145,27 @@ func TestBugABridgeWritesToNoLaterTableOfTheSameName(t *testing.T) {
 func (r *rig) letterCount() int {
 	_, letters := r.letters()
 	return letters
+}
+
+// B1291.
+func TestBugABridgeSaysThatItsBrokerHasDroppedMessages(t *testing.T) {
+	t.Parallel()
+	const dropped = "it has probably dropped messages"
+	mosquitto, r := startMosquitto(t, "", "max_queued_messages 1000\n"), newSmallRig(t) // Its default.
+	r.bridge("%s", mosquitto.command()).stop()
+	for i, c := range []struct {
+		value string
+		sent  int
+	}{{"few", 900}, {"many", 20000}} {
+		r.send(mosquitto.publisher(), c.value, c.sent, c.value)
+		b := r.bridge("%s", mosquitto.command())
+		b.until("the backlog is written", func() bool { return b.written() >= 900 })
+		b.until("it has caught up", func() bool {
+			r.send(mosquitto.publisher(), fmt.Sprint("last", i), 1, "last")
+			return r.having("last") == i+1
+		})
+		b.stop()
+		testkit.Equal(t, "whether messages are lost", r.having(c.value) < c.sent, c.value == "many")
+		testkit.Equal(t, "whether the bridge says so", b.says(dropped), c.value == "many")
+	}
 }

@@ -7,14 +7,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/terntables/tern/internal/gateway/mapping"
 )
 
 var (
 	decimalComma = regexp.MustCompile(`^[-+]?(\d+|\d{1,3}(` + groupMark + `\d{3})+),\d+([eE][-+]?\d+)?$`)
 	wholeGroups  = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(` + groupMark + `\d{3})+$`)
-	monthAndYear = regexp.MustCompile(`^0{0,2}([1-9]|1[0-2])\.(19|20)\d\d$`)
 	ungrouped    = strings.NewReplacer(".", "", " ", "", "\u00a0", "", "\u202f", "", "'", "", "’", "", ",", ".")
 )
 
@@ -29,8 +26,6 @@ const (
 	sureComma                     // As in 52,5.
 	pointOrGroup                  // As in 1.234.
 	pointGroups                   // As in 1.234.567, which may also be a version.
-	longFraction                  // As in 52.52001 or 0.125, which is a surePoint that no version or date has.
-	noFraction                    // As in 987. Only a survey notes it.
 )
 
 // markedNumber is a value in a CSV line that has a mark.
@@ -50,9 +45,6 @@ func (e *entries) readNumber(field, value []byte, d dialect, isName bool) ([]byt
 	n := markedNumber{field: field, text: text, mark: markOf(text)}
 	if e.decimal == "comma" {
 		return e.readByComma(n, value, isName)
-	}
-	if e.surveys {
-		n.mark |= fractionOf(n)
 	}
 	switch {
 	case n.mark == sureComma && (d.separator != ',' || !isName):
@@ -126,21 +118,8 @@ type decimalMarks struct {
 	unread error
 }
 
-// fractionOf returns longFraction, noFraction or zero.
-func fractionOf(n markedNumber) mark {
-	_, fraction, _ := bytes.Cut(n.text, []byte("."))
-	switch {
-	case n.mark == surePoint && len(fraction) >= len("125") && !monthAndYear.Match(n.text):
-		return longFraction
-	case mapping.IsDigits(string(bytes.TrimLeft(n.text, "+-"))):
-		return noFraction
-	}
-	return 0
-}
-
-// fileSettles reports whether the whole file shows that the point in a column's 1.234 is a decimal point.
-// Another column counts only by a long fraction, and not for a column that has a number such as 987, which is how thousands look,
-// or in a file that has one such as 1.234.567.
+// fileSettles reports whether a later line of its column shows that the point in 1.234 is a decimal point.
+// Other columns show nothing: a spreadsheet that writes an odometer's 125.400 keeps a latitude of 52.50001 as text.
 func (m *decimalMarks) fileSettles(field []byte) bool {
 	if m.whole == nil {
 		return false
@@ -149,11 +128,10 @@ func (m *decimalMarks) fileSettles(field []byte) bool {
 	if m.unread = err; file == nil {
 		return false
 	}
-	column := file.byField[string(field)]
-	return column&pointGroups == 0 && (column&surePoint != 0 || file.anywhere&(longFraction|pointGroups) == longFraction && column&noFraction == 0)
+	return file.byField[string(field)]&(pointGroups|surePoint) == surePoint
 }
 
-// judge must be given the lines in order. A number such as 1.234 is bad unless its own column, or the whole file, bears out how it was read.
+// judge must be given the lines in order. A number such as 1.234 is bad unless its own column bears out how it was read.
 func (m *decimalMarks) judge(l *line) {
 	if m.byField == nil {
 		m.byField = map[string]mark{}

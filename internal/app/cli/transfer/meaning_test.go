@@ -81,19 +81,20 @@ func TestBugAPointBetweenThousandsIsNotStoredAsADecimalPoint(t *testing.T) {
 }
 
 // B661.
-func TestBugAFileWithTabsMayShowItsDecimalPointAnywhere(t *testing.T) {
+func TestBugAFileWithTabsMayShowItsDecimalPointAnywhereInTheColumn(t *testing.T) {
 	const doubt = "may set thousands apart"
 	cases := []meaning{
-		{text: "id;a;b\nx;52.50001;12.600\n", values: "52.50001|12.600"},
-		{text: "id;a;b\nx;12.600;52.50001\n", values: "12.600|52.50001"},
-		{text: "id;a;b\nx;12.600;\ny;12.601;0.125\n", values: "12.600|12.601|0.125"},
 		{text: "id;a\nx;13.405\ny;13.41\n", values: "13.405|13.41"},
+		{text: "id;a\nx;12.600\ny;12.601\nz;0.125\n", values: "12.600|12.601|0.125"},
+		{text: "id;lat;km\nx;52.50001;125.400\n", cause: doubt}, // B1290.
+		{text: "id;km;lat\nx;125.400;52.50001\n", cause: doubt},
+		{text: "id;km;b\nx;12.600;\ny;;0.125\n", values: "0.125", cause: doubt},
 		{text: "id;a\nx;1.250\n", cause: doubt},
 		{text: "id;firmware;km\nx;2.1;1.250\n", cause: doubt},
 		{text: "id;month;km\nx;01.2027;1.250\n", cause: doubt},
 		{text: "id;a;km\nx;52.50001;1.250\ny;;987\n", values: "987", cause: doubt},
 		{text: "id;a;km\nx;52.50001;1.250\ny;;1.250.000\n", values: "1.250.000", cause: doubt},
-		{text: "id;a;km\nx;52.50001;1.250\n" + strings.Repeat(";;\n", chunkBytes/2) + "y;52,5;\n", cause: doubt},
+		{text: "id;a;km\nx;;1.250\nw;;1.5\n" + strings.Repeat(";;\n", chunkBytes/2) + "y;52,5;\n", values: "1.5", cause: doubt},
 		{text: "id;km\nx;1.250\nkm;id\n52.50001;y\n", cause: doubt},
 	}
 	var all []meaning
@@ -104,10 +105,10 @@ func TestBugAFileWithTabsMayShowItsDecimalPointAnywhere(t *testing.T) {
 	}
 	r := newRig(t)
 	r.checkMeanings(append(all,
-		meaning{text: "key\tf:a\tf:b\nx\t12.600\t52.50001\n", values: "12.600|52.50001"},
-		meaning{text: cases[0].text, key: "{id}", cause: doubt})...)
-	cells, bad := r.outcome(&Import{Pipe: true}, "piped", CSV, "key\tf:a\tf:b\nx\t52.50001\t12.600\n")
-	testkit.Equal(t, "a pipe, whose later lines may have commas, is doubted", cells == "" && strings.Contains(bad, doubt), true)
+		meaning{text: "key\tf:a\nx\t12.600\ny\t52.50001\n", values: "12.600|52.50001"},
+		meaning{text: cases[0].text, key: "{id}", values: "13.41", cause: doubt})...)
+	cells, bad := r.outcome(&Import{Pipe: true}, "piped", CSV, "key\tf:a\nx\t12.600\ny\t1.5\n")
+	testkit.Equal(t, "a pipe, whose later lines may have commas, is doubted", !strings.Contains(cells, "12.600") && strings.Contains(bad, doubt), true)
 }
 
 // B662.
@@ -283,17 +284,16 @@ func TestBugAShortLineIsBadByItself(t *testing.T) {
 
 // B733.
 func TestBugOnlyANumberShowsADecimalPointAndAnyDecimalCommaCounts(t *testing.T) {
-	const doubt, first = "2: the point in 12.600", "id\tkm\tother\na\t12.600\t"
+	const doubt, first = "2: the point in 12.600", "id\tkm\tother\na\t12.600\t\nb\t"
 	newRig(t).checkMeanings(
-		meaning{text: first + "030-1234.567\n", key: "{id}", cause: doubt},
-		meaning{text: first + "001.2027\n", key: "{id}", cause: doubt},
-		meaning{text: "id\tkm\na\t12.600\nb\t500-1.000\n", key: "{id}", values: "500-1.000", cause: doubt},
-		meaning{text: first + "52.50001\nb\t\t12.600.000\n", key: "{id}", values: "12.600.000", cause: doubt},
-		meaning{text: first + "52.50001\nb\t\t40,5 l\n", key: "{id}", values: "40,5 l", cause: doubt},
-		meaning{text: first + "52.50001\r\nb\t\t\"€ 1.200,50\"\r\n", key: "{id}", values: "€ 1.200,50", cause: doubt},
-		meaning{text: first + "52.50001\nb\t12.600,5\n", key: "{id}", cause: doubt},
-		meaning{text: first + "52.50001\nid\tother\tkm\nb\t52.50001\t12.600,5\n", key: "{id}", cause: doubt},
-		meaning{text: first + "-52.50001\nb\t\t[1,2]\nc\t\t52.5,13.4\nd\t\tExit 5, 10\n", key: "{id}", values: "12.600|-52.50001|[1,2]|52.5,13.4|Exit 5, 10"},
+		meaning{text: first + "030-1234.567\t\n", key: "{id}", values: "030-1234.567", cause: doubt},
+		meaning{text: first + "500-1.000\t\n", key: "{id}", values: "500-1.000", cause: doubt},
+		meaning{text: first + "1.5\t\nc\t12.600.000\t\n", key: "{id}", values: "1.5|12.600.000", cause: doubt},
+		meaning{text: first + "1.5\t40,5 l\n", key: "{id}", values: "1.5|40,5 l", cause: doubt},
+		meaning{text: first + "1.5\t\"€ 1.200,50\"\r\n", key: "{id}", values: "1.5|€ 1.200,50", cause: doubt},
+		meaning{text: first + "1.5\t\nc\t12.600,5\n", key: "{id}", values: "1.5", cause: doubt},
+		meaning{text: first + "1.5\t\nid\tother\tkm\nc\t52.50001\t12.600,5\n", key: "{id}", values: "1.5", cause: doubt},
+		meaning{text: first + "-1.5\t[1,2]\nc\t\t52.5,13.4\nd\t\tExit 5, 10\n", key: "{id}", values: "12.600|-1.5|[1,2]|52.5,13.4|Exit 5, 10"},
 	)
 }
 

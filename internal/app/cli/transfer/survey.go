@@ -24,7 +24,6 @@ func (im *Import) survey(ctx context.Context, blank entries) (*decimalMarks, err
 	in := im.reread()
 	defer func() { _ = in.Close() }()
 	text := newCutter(ctx, ctx, in, CSV)
-	blank.surveys = true
 	parse, err := im.parser(text, blank, func(string) {})
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 // B1118.
 func TestBugASurveyThatBreaksOffMakesNoLineBad(t *testing.T) {
 	r := newRig(t)
-	text := "key\tf:a\tf:b\nw\tx\ty\n" + strings.Repeat("\t\t\n", chunkBytes/2) + "x\t12.600\t\ny\t\t52.50001\n"
+	text := "key\tf:a\tf:b\nw\tx\ty\n" + strings.Repeat("\t\t\n", chunkBytes/2) + "x\t12.600\t\ny\t52.50001\t\n"
 	job, broken := r.job("t", CSV), errors.New("the reading broke off")
 	for _, header := range []string{"", "key\tf:a\tf:b\n"} {
 		im := &Import{Job: job, reread: func() io.ReadCloser {

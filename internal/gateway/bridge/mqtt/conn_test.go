@@ -161,3 +161,28 @@ func TestBugAStampThatIsOvertakenIsRevived(t *testing.T) {
 	got := []string{describe(backlog), describe(live), describe(backlog), describe(live), describe(backlog), describe(bridge.Stamp(s.draw()))}
 	testkit.Equal(t, "what each spends and revives", fmt.Sprint(got), "[0 false 1 false 0 true 0 false 0 false 2 false]")
 }
+
+// B1291.
+func TestOnlyAGapInPacketIDsThatCountUpShowsADrop(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, count int
+		then         uint16
+		skips        bool
+	}{
+		"the next":                        {1, 1000, 1001, false},
+		"one at QoS 0":                    {1, 1000, 0, false},
+		"a count that passes the highest": {65000, 1000, 465, false},
+		"the lowest that is free":         {1, 1000, 1, false},
+		"few in a row":                    {1, 3, 900, false},
+		"a gap of one":                    {1, 1000, 1002, true},
+		"a gap of over half the numbers":  {20000, 1000, 15000, true},
+	} {
+		var n numbering
+		for i := range c.count {
+			id := uint16((c.first+i-1)%65535 + 1)
+			testkit.Equal(t, "a gap before "+name, n.skips(id), false)
+			n.distinct(id)
+		}
+		testkit.Equal(t, name, n.skips(c.then), c.skips)
+	}
+}

@@ -62,7 +62,7 @@ type Source struct {
 	hasWaited     atomic.Bool // For another bridge, which is no fault of the broker's or the cluster's.
 	lastFailure   atomic.Pointer[error]
 
-	errorLog, qosLog rate.Sometimes
+	errorLog, dropLog, qosLog rate.Sometimes
 }
 
 // lasting is a failure that only a person can mend.
@@ -78,7 +78,7 @@ func Open(ctx context.Context, o Options) (*Source, error) {
 	s := &Source{
 		Options: o, batches: make(chan bridge.Batch), stop: stop, done: make(chan struct{}),
 		noteStarted: sync.OnceFunc(func() { close(started) }),
-		errorLog:    rate.Sometimes{Interval: 10 * time.Second},
+		errorLog:    rate.Sometimes{Interval: 10 * time.Second}, dropLog: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	s.running.Go(func() { s.stayConnected(life) })
 	if s.Session != nil {

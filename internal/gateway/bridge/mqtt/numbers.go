@@ -16,12 +16,30 @@ const (
 	stampEvery = 5 * time.Minute
 	// maxStamp is the largest Subscription Identifier.
 	maxStamp = 1<<28 - 1
+	// countingRun packet IDs in a row show a broker that counts them up.
+	countingRun = 16
 )
 
 // numbering follows the packet IDs of a connection's messages.
 type numbering struct {
 	last   uint16
 	reused bool
+	run    int // How many in a row have followed the one before.
+}
+
+// skips reports whether a broker that counts its packet IDs up has left some out before this one. It must come before distinct.
+// mosquitto numbers a message before it finds the queue full, so that is the only trace of those that it drops.
+func (n *numbering) skips(id uint16) bool {
+	if id == 0 {
+		return false
+	}
+	if id == max(n.last+1, 1) {
+		n.run++
+		return false
+	}
+	wasCounting, mayBeLowestFree := n.run >= countingRun, id <= n.last && n.last <= window
+	n.run = 0
+	return wasCounting && !n.reused && !mayBeLowestFree
 }
 
 // distinct returns a packet ID, or zero once the broker has been seen to use them again soon. They then tell no two messages apart.
