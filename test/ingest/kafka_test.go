@@ -10,10 +10,12 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/terntables/tern/internal/app/local"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/gateway/bridge/kafka"
 	"github.com/terntables/tern/internal/model/schema"
@@ -205,4 +207,37 @@ func TestBugToSkipALargeBatchSkipsNothingElse(t *testing.T) {
 	past := kadm.Offsets{"fleet": {0: {Topic: "fleet", At: before + 1, LeaderEpoch: -1}}}
 	kafka.until("the group is moved", func() bool { return kadm.NewClient(kafka.client).CommitAllOffsets(t.Context(), "g", past) == nil })
 	r.bridge("%s", command).until("it is past the batch", func() bool { return r.having("last") == 1 })
+}
+
+// BenchmarkKafkaQuota has a bridge restart with a backlog, under a quota that allows about 23,000 messages in the two minutes.
+func BenchmarkKafkaQuota(b *testing.B) {
+	for _, batchBytes := range []int32{16 << 10, 1_000_000} {
+		b.Run(fmt.Sprint("batches of ", batchBytes), func(b *testing.B) {
+			kafka, r := startKafka(b, kafkaOptions{partitions: 8}), newRig(b, local.Options{Servers: 1})
+			r.tern("table create readings r").exits(0)
+			kafka.client = kafka.newClient(kgo.ProducerBatchMaxBytes(batchBytes))
+			publish := func(prefix string, count int) {
+				messages := make([]message, count)
+				for i := range messages {
+					messages[i] = reading(fmt.Sprint(prefix, i), nine, `"`+noise(1000)+`"`)
+				}
+				testkit.Check(b, kafka.publish(b.Context(), messages...))
+			}
+			command := kafka.command() + " --group g"
+			bridge := r.bridge("%s", command)
+			publish("earlier", 8000)
+			bridge.until("all is committed", func() bool { return kafka.committed("g") == 8000 })
+			bridge.stop()
+			publish("backlog", 40000)
+			_, err := kadm.NewClient(kafka.client).AlterClientQuotas(b.Context(), []kadm.AlterClientQuotaEntry{
+				{Entity: kadm.ClientQuotaEntity{{Type: "client-id"}}, Ops: []kadm.AlterClientQuotaOp{{Key: "consumer_byte_rate", Value: 200_000}}},
+			})
+			testkit.Check(b, err)
+			time.Sleep(time.Second) // For the broker to hear of it.
+			bridge = r.bridge("%s", command)
+			time.Sleep(2 * time.Minute)
+			b.ReportMetric(float64(bridge.written()), "messages")
+			b.ReportMetric(float64(strings.Count(bridge.output(), "UNKNOWN_MEMBER_ID")), "evictions")
+		})
+	}
 }
