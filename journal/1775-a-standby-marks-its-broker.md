@@ -35,3 +35,5 @@ A first bridge at a further broker with a known address subscribes 6 to 8 s afte
 
 - That a standby could count a new holder's claim as a sign. A site whose link flaps would hold all others' standbys off. So there is a second, longer count, which only a found mark resets.
 - That only the start was wrong. A true standby also never took over from its dead holder while another site signed for the address.
+- That a holder may ask again about each mark. Where client IDs are ignored each question ends its own connection, and each new connection brings a new mark (B1296).
+- That a refusal is of the client ID. mosquitto gives the same code for a wrong password (B1297).

@@ -25,10 +25,12 @@ A later file whose bounds overlap is read again in a pass of its own, and writes
 The pass keeps no progress: if it is cut short, it begins again. A file that was under way is first finished, and then repaired. That took away the rule that set a file's progress back to its start.
 The lists are looked up in a hash table in a mapped temporary file, since a mended file may have more cells than there is memory.
 
-It costs 12 bytes a cell on disk, 24 more in `TMPDIR`, and a sync for each 256 KiB of the mended file. Later files are still read again, but write almost nothing.
+It costs 16 bytes a cell on disk, 32 more in `TMPDIR`, and a sync for each 256 KiB of the mended file. Later files are still read again, but write almost nothing.
 A later file that cannot be finished is not repaired until it is. It is reported as failed meanwhile.
 
 ## Wrong guesses
 
 - That the narrower write could go on using the file's progress. If the file changed after a kill, the pass would have left out new lines without a word.
 - That a file's bounds are those of its present text. What an earlier text wrote is still in the table, so the bounds now only grow.
+- That one number says which runs a file has won over. When a cell is written and when its timestamp was reserved are two things, for both files (B1292, B1294, B1298). The first model mended files but never broke them, and missed all three.
+- That a file which loses no cell need not be named after a drop (B1293).

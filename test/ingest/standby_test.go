@@ -198,3 +198,34 @@ func TestAStandbyLosesNothingAtABrokerThatIgnoresClientIDs(t *testing.T) {
 	r.send(publish, "truck", 10, "x")
 	standby.until("the standby has taken over", func() bool { return r.having("x") == 10 })
 }
+
+// B1296. To look for the other site's mark takes the holder's session from itself.
+func TestBugAnotherSitesStandbyEndsNoBridgeAtABrokerThatIgnoresClientIDs(t *testing.T) {
+	t.Parallel()
+	north, south, r := startMosquitto(t, "", "use_username_as_clientid true\n"), startMosquitto(t, "", ""), newSmallRig(t)
+	shared := newLink(t, north)
+	shared.routeByUser(map[string]*mqttBroker{"north": north, "south": south})
+	northern := r.bridge("%s", shared.command("--topic fleet/+ --username north"))
+	southern := r.bridge("%s", shared.command("--topic fleet/+ --username south --standby"))
+	r.send(south.publisher(), "van", 10, "x")
+	southern.until("the southern messages are written", func() bool { return r.having("x") == 10 })
+	if connections := strings.Count(northern.output(), "connected to"); connections > 2 || !northern.Running() {
+		t.Errorf("the northern bridge has connected %d times", connections)
+	}
+}
+
+// B1297.
+func TestBugAStandbyThatItsBrokerHasOnceRefusedAsksAgain(t *testing.T) {
+	t.Parallel()
+	north, south, r := startMosquitto(t, "", ""), startMosquitto(t, "", ""), newSmallRig(t)
+	refusing, shared := startMosquitto(t, "", "allow_anonymous false\n"), newLink(t, north)
+	shared.routeByUser(map[string]*mqttBroker{"north": north, "south": refusing})
+	r.bridge("%s", shared.command("--topic fleet/+ --username north"))
+	southern := r.bridge("%s", shared.command("--topic fleet/+ --username south --standby"))
+	contains(t, southern.output(), "it refuses the connection")
+	shared.routeByUser(map[string]*mqttBroker{"north": north, "south": south})
+	southern.until("it has subscribed", func() bool {
+		r.send(south.publisher(), "van", 10, "x")
+		return r.having("x") == 10
+	})
+}

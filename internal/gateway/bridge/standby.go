@@ -37,8 +37,12 @@ const (
 	signedHere = "here"
 )
 
-// ErrNoMarks is of a broker that refuses, ignores or forgets a further client ID.
-var ErrNoMarks = errors.New("the broker keeps no further session")
+var (
+	// ErrNoMarks is of a broker that refuses or forgets a further client ID. A wrong password looks the same, so that may pass.
+	ErrNoMarks = errors.New("the broker keeps no further session")
+	// ErrOneSession is an ErrNoMarks of a broker that ignores client IDs. Each question takes the real session from its holder, so a bridge asks only once.
+	ErrOneSession = fmt.Errorf("%w: it ignores the client ID", ErrNoMarks)
+)
 
 // Marks are empty sessions at a bridge's broker.
 type Marks interface {
@@ -66,6 +70,7 @@ func (q *silence) see(sign tern.Timestamp) (isNew bool) {
 type watch struct {
 	tenure              *Tenure // The one that it waits to begin.
 	ofAddress, ofBroker silence
+	looks               int
 	unsure              int // The looks since the last sign of a holder that has found its mark.
 
 	mark     string // The one that it has left, if any.
@@ -114,7 +119,7 @@ func (s *Session) look(ctx context.Context, r *record) (standing, error) {
 	if w.ofAddress.see(signed); signed == 0 || w.ofAddress.looks >= quietLooks {
 		return takesOver, nil
 	}
-	if errors.Is(w.failure, ErrNoMarks) {
+	if w.looks++; s.hasOneSession.Load() || errors.Is(w.failure, ErrNoMarks) && w.looks%quietLooks != 0 {
 		return standsBy, nil
 	}
 	cells, err := s.readStandbys(ctx)
@@ -145,10 +150,20 @@ func (s *Session) look(ctx context.Context, r *record) (standing, error) {
 	return awaitsAnswer, nil
 }
 
-// leaveMark leaves none if the broker is down. The next look tries again.
+func (s *Session) noteBroker(err error) error {
+	if errors.Is(err, ErrOneSession) {
+		s.hasOneSession.Store(true)
+	}
+	return err
+}
+
+// HasSearched reports whether the bridge has looked for a mark, and so may have taken the session from itself.
+func (s *Session) HasSearched() bool { return s.hasSearched.Load() }
+
+// leaveMark leaves none if the broker is down, or refuses. A later look tries again.
 func (s *Session) leaveMark(ctx context.Context, holder string) error {
 	w, mark := &s.watch, s.Name+"-"+rand.Text()[:10]
-	err := s.Marks.LeaveMark(ctx, mark)
+	err := s.noteBroker(s.Marks.LeaveMark(ctx, mark))
 	if err != nil && w.failure == nil && ctx.Err() == nil {
 		s.bridge.Log.Warn("this standby cannot check that the other bridge is at its broker, and waits for any that has the same --broker", "why", err)
 	}
@@ -167,9 +182,9 @@ type search struct {
 	isDone, isHere atomic.Bool
 }
 
-func (m *search) run(ctx context.Context, marks Marks, done notify.Signal) {
+func (m *search) run(ctx context.Context, s *Session, done notify.Signal) {
 	for {
-		found, err := marks.TakeMark(ctx, m.mark)
+		found, err := s.takeMark(ctx, m.mark)
 		if err == nil || errors.Is(err, ErrNoMarks) {
 			m.isHere.Store(found)
 			m.isDone.Store(true)
@@ -180,6 +195,15 @@ func (m *search) run(ctx context.Context, marks Marks, done notify.Signal) {
 			return
 		}
 	}
+}
+
+func (s *Session) takeMark(ctx context.Context, mark string) (bool, error) {
+	if s.hasOneSession.Load() {
+		return false, ErrOneSession
+	}
+	s.hasSearched.Store(true)
+	found, err := s.Marks.TakeMark(ctx, mark)
+	return found, s.noteBroker(err)
 }
 
 // appendChanges appends what one look writes for a standby.
@@ -221,7 +245,7 @@ func (s *Session) SignForStandbys(ctx context.Context) {
 		var changes []tern.Mutation
 		for column, c := range cells {
 			id, isMark := strings.CutPrefix(column, markPrefix)
-			if _, hasMark := cells[markPrefix+strings.TrimPrefix(column, signPrefix)]; !isMark && !hasMark {
+			if _, hasMark := cells[markPrefix+strings.TrimPrefix(column, signPrefix)]; !isMark && !hasMark || id == s.id {
 				changes = append(changes, tern.DeleteColumn(wire.RecentFamily, c.Qualifier))
 			}
 			if !isMark || id == s.id {
@@ -231,7 +255,7 @@ func (s *Session) SignForStandbys(ctx context.Context) {
 				searching, stop := context.WithCancel(ctx)
 				m := &search{mark: string(c.Value), stop: stop}
 				searches[id] = m
-				running.Go(func() { m.run(searching, s.Marks, done) })
+				running.Go(func() { m.run(searching, s, done) })
 			}
 			changes = searches[id].appendChanges(changes, id)
 		}

@@ -110,7 +110,8 @@ func (m *Mapping) HeaderName(name []byte) []byte {
 func (s *spellings) check(l *layout, name, lower string, fields map[string]int) error {
 	inTable, err := s.sample()
 	if err == nil && s.resample != nil && !slices.Contains(inTable[lower], name) {
-		if later, err := s.resample(); err == nil && len(later[lower]) > 0 {
+		var later columns
+		if later, err = s.resample(); len(later[lower]) > 0 {
 			inTable = later
 		}
 	}

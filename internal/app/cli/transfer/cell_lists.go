@@ -18,8 +18,20 @@ import (
 	"github.com/terntables/tern/internal/model/schema"
 )
 
-// listedBytes is the size of a listed cell: its hash, and then the run that has written it or reserved its timestamp.
-const listedBytes = 8 + 4
+// listedBytes is the size of a listed cell: its hash, and then its runs.
+const listedBytes = 8 + 4 + 4
+
+// cellRuns are the runs that have written a cell, and reserved its timestamp. A timestamp that the import has not chosen counts as reserved when it is written.
+type cellRuns struct{ written, reserved int }
+
+func runsOf(listed []byte) cellRuns {
+	return cellRuns{int(binary.BigEndian.Uint32(listed[8:])), int(binary.BigEndian.Uint32(listed[12:]))}
+}
+
+func (r cellRuns) appendListed(to []byte, hash uint64) []byte {
+	to = binary.BigEndian.AppendUint64(to, hash)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(to, uint32(r.written)), uint32(r.reserved))
+}
 
 // writtenCell is a cell of a line.
 type writtenCell struct {
@@ -74,9 +86,9 @@ func openCellList(name string) (*cellList, error) {
 	return &cellList{file: file}, nil
 }
 
-func (c *cellList) add(written writtenCell, run int) {
+func (c *cellList) add(hash uint64, runs cellRuns) {
 	if c != nil {
-		c.pending = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(c.pending, written.hash), uint32(run))
+		c.pending = runs.appendListed(c.pending, hash)
 	}
 }
 
@@ -92,10 +104,10 @@ func (c *cellList) sync() error {
 	return nil
 }
 
-// cellIndex has the last run of each cell in the lists of the first files. It is a hash table of listed cells, with linear probing.
+// cellIndex has the last runs of each cell in the lists of the first files. It is a hash table of listed cells, with linear probing.
 // That lies in a temporary file, since it may be larger than the memory. The zero value is empty.
 type cellIndex struct {
-	slots []byte // A free one has the run zero.
+	slots []byte // A free one is all zeros.
 	files int    // How many it has read.
 	cells int64  // In their lists.
 }
@@ -111,20 +123,18 @@ func (x *cellIndex) close() {
 func (x *cellIndex) slot(hash uint64) []byte {
 	count := uint64(len(x.slots) / listedBytes)
 	for i := hash % count; ; i = (i + 1) % count {
-		if slot := x.slots[i*listedBytes:][:listedBytes]; binary.BigEndian.Uint64(slot) == hash || runOf(slot) == 0 {
+		if slot := x.slots[i*listedBytes:][:listedBytes]; binary.BigEndian.Uint64(slot) == hash || runsOf(slot).written == 0 {
 			return slot
 		}
 	}
 }
 
-func runOf(listed []byte) int { return int(binary.BigEndian.Uint32(listed[8:])) }
-
-// lastRun returns zero for a cell that is in no list.
-func (x *cellIndex) lastRun(hash uint64) int {
+// lastRuns returns zeros for a cell that is in no list.
+func (x *cellIndex) lastRuns(hash uint64) cellRuns {
 	if x.slots == nil {
-		return 0
+		return cellRuns{}
 	}
-	return runOf(x.slot(hash))
+	return runsOf(x.slot(hash))
 }
 
 // extend reads the lists of the files that it lacks. Those must have ended.
@@ -164,9 +174,10 @@ func (x *cellIndex) read(ctx context.Context, name string) error {
 		} else if err != nil {
 			return err
 		}
-		if slot := x.slot(binary.BigEndian.Uint64(listed)); runOf(listed) > runOf(slot) {
-			copy(slot, listed)
-		}
+		hash := binary.BigEndian.Uint64(listed)
+		slot := x.slot(hash)
+		a, b := runsOf(listed), runsOf(slot)
+		cellRuns{max(a.written, b.written), max(a.reserved, b.reserved)}.appendListed(slot[:0], hash) // In place.
 	}
 	return context.Cause(ctx)
 }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/terntables/tern"
 )
@@ -16,6 +17,8 @@ type extent struct {
 	Chosen bool `json:"chosen,omitzero"`
 	// Reserved is the latest run that reserved any of those.
 	Reserved int `json:"reserved,omitzero"`
+	// Earliest is the first that reserved any for the file's present text. With a spare, that is before the run which began to write.
+	Earliest int `json:"earliest,omitzero"`
 	// Listed is the run from which on all that it has written is in its list of cells. It is zero if Tern 0.2.0 wrote the last.
 	Listed int `json:"listed,omitzero"`
 }
@@ -40,19 +43,35 @@ func (x *extent) add(e *entries) {
 	x.First, x.Last = bytes.Clone(x.First), bytes.Clone(x.Last)
 }
 
+// noteReservation is told of the run whose timestamps the file is about to use.
+func (x *extent) noteReservation(run int) {
+	x.Reserved, x.Earliest = max(x.Reserved, run), cmp.Or(x.Earliest, run)
+}
+
 // trace is what a file has written, and the number of the last run that wrote any of it.
 type trace struct {
 	extent
 	run   int
 	cells string // The name of its list of cells.
+	// isBlocked says that it cannot be written again after a drop, and that the user is told to import it by itself.
+	isBlocked bool
 }
 
 // isListedAfter reports whether the file's list has all that it has written after some run.
 func (x *trace) isListedAfter(run int) bool { return x.Listed > 0 && x.Listed <= run+1 }
 
-// outranks reports whether a file may have replaced or hidden the cells of a later one, which began in some run.
-func (x *trace) outranks(y *extent, began int) bool {
-	newer := y.Chosen && x.Reserved > began
-	sameTimes := x.run > began && x.From < y.Until && y.From < x.Until
+// wouldOutrank reports whether a file could replace or hide the cells of a later one, if it were written now.
+func (x *trace) wouldOutrank(y *extent) bool {
+	again := trace{extent: x.extent, run: 1}
+	if again.Reserved = 0; x.Chosen {
+		again.Reserved = 1
+	}
+	return again.outranks(y, cellRuns{})
+}
+
+// outranks reports whether a file may have replaced or hidden the cells of a later one, which wins up to some runs.
+func (x *trace) outranks(y *extent, after cellRuns) bool {
+	newer := x.run > after.written && y.Chosen && x.Reserved > after.reserved
+	sameTimes := x.run > after.written && x.From < y.Until && y.From < x.Until
 	return (newer || sameTimes) && bytes.Compare(x.First, y.Last) <= 0 && bytes.Compare(y.First, x.Last) <= 0
 }

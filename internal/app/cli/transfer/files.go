@@ -293,7 +293,7 @@ func (fl *Files) importFile(ctx context.Context, path string, t *turn) error {
 	if !found {
 		earlier = finishedFile{Path: []byte(absolute(path)), Size: -1}
 	}
-	t.listed, t.spare, *t.trace = earlier, earlier.Spare, trace{earlier.Written, earlier.Ended, fl.cellsOf(path)}
+	t.listed, t.spare, *t.trace = earlier, earlier.Spare, fl.traceOf(path, earlier)
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -325,7 +325,7 @@ func (fl *Files) importFile(ctx context.Context, path string, t *turn) error {
 		return err
 	}
 	if earlier.Written.First != nil && earlier.Began < fl.dropped {
-		t.timed = !earlier.Written.Chosen
+		t.timed, t.trace.isBlocked = !earlier.Written.Chosen, true
 		return errors.New("an earlier run wrote some of it, and it is not written again, since that could bring dropped rows back: " +
 			"import just its mended lines, or all of it by itself and repeat the drops")
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/gateway/mapping"
@@ -21,6 +23,7 @@ type fileSet struct {
 	paths     []string
 	times     mapping.Times
 	timeField string
+	maxBad    int64
 	force     bool
 	failures  string // Of the last run.
 }
@@ -46,7 +49,7 @@ func (s *fileSet) run() error {
 		m, err := mapping.New("{id}", s.timeField, "f", s.times)
 		return &Import{
 			Job:      Job{Table: "t", Format: s.files.Format},
-			Readings: &Readings{Mapping: m}, Times: s.times, Timestamp: tern.ServerTime,
+			Readings: &Readings{Mapping: m}, Times: s.times, Timestamp: tern.ServerTime, MaxBad: s.maxBad,
 			OnNote: func(string) {}, OnBad: func(int64, int64, error) {},
 		}, err
 	}
@@ -211,6 +214,65 @@ func TestBugAFileIsRepairedThoughTheRunThatReplacedItsCellStopped(t *testing.T) 
 	testkit.Equal(t, "the files that are left", len(left), 2)
 }
 
+// B1292. The first file gets timestamps in the second run, and writes the common cell with those in the third. The second file is repaired between.
+func TestBugACellWithTheTimestampOfAnEarlierRunHidesNoneOfARepairedFile(t *testing.T) {
+	const start = "a,,0\nz,,0\n"
+	blank := strings.Repeat("\n", chunkBytes)
+	for name, texts := range map[string][2]string{
+		"a spare":       {start + "m,1,2,3,4\n", start + "m,,0\n"},
+		"a reservation": {start + blank + "m,1,2,3,4\n", start + blank + "m,,0\n"}, // It breaks off, and goes on.
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newFileSet(t, "a,,0\n", "m,,1\n")
+			s.timeField, s.paths = mapping.NoTime, append(s.paths, "missing")
+			s.mustFailWith("1 of 3 files")
+			if name == "a reservation" {
+				s.maxBad = 1
+			}
+			s.write(0, texts[0])
+			s.mustFailWith("2 of 3 files")
+			s.write(0, texts[1])
+			s.mustFailWith("1 of 3 files")
+			testkit.Equal(t, "the newest value", s.newest("m"), "1")
+		})
+	}
+}
+
+func (s *fileSet) newest(key string) string {
+	row, err := s.client.Table("t").Get(s.Context(), []byte(key), tern.Where(tern.Newest(1)))
+	testkit.Check(s, err)
+	value, _ := row.Value("f", []byte("v"))
+	return string(value)
+}
+
+// B1294. The second file's progress is put back to what a kill in its first second leaves: timestamps, and no bytes.
+func TestBugAFileThatHadOnlyReservedItsTimestampsStillWins(t *testing.T) {
+	s := newFileSet(t, "a,,0\n", "m,,1\n"+strings.Repeat("\n", chunkBytes)+"z,1,2,3\n")
+	s.timeField, s.maxBad = mapping.NoTime, 1
+	s.mustFailWith("1 of 2 files")
+	progress := (&Files{Job: s.files}).progressOf(s.paths[1])
+	var saved checkpoint
+	testkit.Check(t, json.Unmarshal(contentOf(t, progress), &saved))
+	testkit.Equal(t, "whether it has reserved timestamps", len(saved.Reserved) > 0, true)
+	saved.Bytes, saved.CRC, saved.Cells, saved.Written = 0, 0, 0, extent{Reserved: saved.Written.Reserved}
+	testkit.Check(t, (&Job{ProgressFile: progress}).save(saved))
+	s.write(0, "a,,0\nm,,0\n")
+	s.write(1, "m,,1\n")
+	testkit.Check(t, s.run())
+	testkit.Equal(t, "the newest value", s.newest("m"), "1")
+}
+
+// B1293. The user is told to import the second file by itself, which would replace the third's cell.
+func TestBugAfterADropTheFilesThatABlockedOneOverlapsAreNamedToo(t *testing.T) {
+	s := newFileSet(t, "a,1,2,3,4\n", "b,1800000000s,1\nc,1800000000s,1\n", "c,1800000000s,2\n", "d,1800000000s,3\n")
+	s.mustFailWith("bad lines")
+	testkit.Check(t, s.client.DropRows(t.Context(), "t", tern.Prefix([]byte("x"))))
+	s.write(0, "b,1800000000s,0\n")
+	s.force = true
+	s.mustFailWith("2 of 4 files")
+	testkit.Equal(t, "what is said of them", s.failures, errOvertakenAndDropped.Error()+errAfterBlocked.Error())
+}
+
 // As after a run of Tern 0.2.0, which kept no lists.
 func TestAFileIsWrittenAgainWholeIfAnEarlierOneHasNoListOfCells(t *testing.T) {
 	s := newFileSet(t, "a,1,2,3,4\n", "b,1800000000s,1\n")
@@ -227,20 +289,20 @@ func TestAFileIsWrittenAgainWholeIfAnEarlierOneHasNoListOfCells(t *testing.T) {
 func TestAnIndexOfCellsKeepsTheLastRunsAsItGrows(t *testing.T) {
 	var index cellIndex
 	defer index.close()
-	dice, dir, model := testkit.Rand(t), t.TempDir(), map[uint64]int{}
+	dice, dir, model := testkit.Rand(t), t.TempDir(), map[uint64]cellRuns{}
 	var files []trace
 	for i := range 20 {
 		files = append(files, trace{cells: filepath.Join(dir, fmt.Sprint(i))})
 		list, err := openCellList(files[i].cells)
 		testkit.Check(t, err)
 		for range dice.IntN(1 + i*i) {
-			hash, run := uint64(dice.IntN(2000)), 1+dice.IntN(5)
-			list.add(writtenCell{hash: hash}, run)
-			model[hash] = max(model[hash], run)
+			hash, runs := uint64(dice.IntN(2000)), cellRuns{1 + dice.IntN(5), dice.IntN(5)}
+			list.add(hash, runs)
+			model[hash] = cellRuns{max(model[hash].written, runs.written), max(model[hash].reserved, runs.reserved)}
 		}
 		testkit.Check(t, errors.Join(list.sync(), list.file.Close(), index.extend(t.Context(), files)))
 		for hash := range uint64(2000) {
-			testkit.Equal(t, "a cell's last run", index.lastRun(hash), model[hash])
+			testkit.Equal(t, "a cell's last runs", index.lastRuns(hash), model[hash])
 		}
 	}
 }
@@ -254,4 +316,75 @@ func TestBugFilesSideBySideAddNoColumnsThatDifferOnlyInCase(t *testing.T) {
 	}
 	s.mustFailWith("bad lines")
 	testkit.Equal(t, "the cells", fmt.Sprint(s.cells("t")), "[k0 f:fuel@1800000000000000=1 k1 f:Speed@1800000000000000=1]")
+}
+
+// B1295.
+func TestBugAFileThatIsStoppedAsItWaitsForEarlierColumnsWritesNone(t *testing.T) {
+	r := newRig(t)
+	m, err := mapping.New("{id}", "time", "f", mapping.Times{})
+	testkit.Check(t, err)
+	earlier := newTurn(nil, 1, make([]trace, 1), false)
+	earlier.passedAll()
+	earlier.halts = true
+	close(earlier.ended)
+	for i := range 20 { // A file that is known to lack the row need not be waited for.
+		im := &Import{Job: r.job(fmt.Sprint("t", i), JSONLines), Readings: &Readings{Mapping: m}, OnNote: func(string) {}}
+		im.turn = newTurn([]*turn{earlier}, 1, make([]trace, 2), false)
+		if _, err := r.importText(im, `{"id":"k","time":"1800000000s","speed":1}`); !errors.Is(err, errHalted) || len(r.cells(im.Table)) > 0 {
+			t.Fatalf("the import gave %v, and the cells %q", err, r.cells(im.Table))
+		}
+	}
+}
+
+// B1298. The second file writes in the third run with its spare from the first. The first file's spare is from the second.
+func TestBugAFileThatHasUsedAnOldSpareStillWins(t *testing.T) {
+	s := newFileSet(t, "a,,0\n", "m,1,2,3\n")
+	s.timeField, s.paths = mapping.NoTime, append(s.paths, "missing")
+	s.mustFailWith("2 of 3 files")
+	testkit.Check(t, os.WriteFile(s.paths[0], []byte("no header"), 0o600))
+	s.mustFailWith("3 of 3 files")
+	s.write(1, "m,,1\n")
+	s.mustFailWith("2 of 3 files")
+	s.write(0, "a,,0\nm,,0\n")
+	s.mustFailWith("1 of 3 files")
+	testkit.Equal(t, "the newest value", s.newest("m"), "1")
+}
+
+// The model is that the last file with a row wins. Between the runs files grow, get a bad line, break off, go missing, and are mended.
+func TestOfFilesThatKeepChangingTheLaterWins(t *testing.T) {
+	for _, timeField := range []string{"time", mapping.NoTime} {
+		t.Run(timeField, func(t *testing.T) {
+			const files = 5
+			s, dice := newFileSet(t, make([]string, files)...), testkit.Rand(t)
+			s.timeField, s.maxBad, s.paths = timeField, 2, append(s.paths, "missing")
+			texts, winners := make([]string, files), map[string]int{}
+			flaws := []string{"", "", "a,1,2,3\n", "a,1,2,3\na,1,2,3\n"}
+			for round := range 4 {
+				for range 4 {
+					for range 2 {
+						i, key := dice.IntN(files), fmt.Sprint("k", round, dice.IntN(3))
+						texts[i], winners[key] = texts[i]+fmt.Sprintf("%s,1800000000s,%d\n", key, i), max(winners[key], i)
+						flaw := flaws[dice.IntN(len(flaws))]
+						if flaw != "" { // A run breaks off at the start of a chunk.
+							texts[i] += strings.Repeat(" ", chunkBytes) + "\n"
+						}
+						if s.write(i, texts[i]+flaw); dice.IntN(8) == 0 {
+							testkit.Check(t, os.Remove(s.paths[i]))
+						}
+					}
+					s.mustFailWith("are not wholly imported")
+				}
+				for _, i := range dice.Perm(files) {
+					if text, _ := os.ReadFile(s.paths[i]); string(text) != "id,time,v\n"+texts[i] {
+						s.write(i, texts[i])
+						s.mustFailWith("are not wholly imported")
+					}
+				}
+				s.mustFailWith("1 of 6 files")
+				for key, winner := range winners {
+					testkit.Equal(t, key, s.newest(key), fmt.Sprint(winner))
+				}
+			}
+		})
+	}
 }

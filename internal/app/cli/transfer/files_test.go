@@ -244,7 +244,7 @@ func TestAFileIsRepairedOnlyIfAnEarlierOneMayHaveReplacedItsCells(t *testing.T) 
 		if c.chosen {
 			own = extent{First: written.First, Last: written.Last, Chosen: true}
 		}
-		testkit.Equal(t, name, c.earlier.outranks(&own, 1), c.again)
+		testkit.Equal(t, name, c.earlier.outranks(&own, cellRuns{1, 1}), c.again)
 	}
 }
 

@@ -81,6 +81,8 @@ type Import struct {
 	badRun int64        // How many lines in a row have been bad.
 	badCRC uint32       // Of the numbers of BadLines.
 
+	uncompared atomic.Pointer[error] // Why the chunks that are being parsed may have missed the check of case.
+
 	escapedColumns [valueField + 1]bool // Of a Parquet file, by fieldNames: those that are bytes, or that an export wrote.
 	reread         func() io.ReadCloser // Gives the text again from its start. It is nil for a pipe.
 }
@@ -311,15 +313,26 @@ func (im *Import) prepare(ctx context.Context, text *cutter, timestamp tern.Time
 		if err != nil {
 			return nil, blank, err
 		}
-		blank.mapping.CompareWith(ctx, im.Client.Table(im.Table), family.Name, func(read func() error) error { return read() })
-		if t := im.turn; t != nil && len(t.earlier) > 0 {
-			earlier := t.earlier
-			blank.mapping.Follow(func() error { return awaitEnds(ctx, earlier) })
-		}
+		im.compareColumns(ctx, blank.mapping, family.Name)
 		blank.readingsFamily = blank.families.Find([]byte(family.Name))
 	}
 	parse, err := im.parser(text, blank, im.OnNote)
 	return parse, blank, err
+}
+
+// compareColumns has the mapping check the case of new columns. One of Files stops if it is cut short in that, since it can be resumed.
+func (im *Import) compareColumns(ctx context.Context, m *mapping.Mapping, family string) {
+	note := func(err error) error {
+		if im.turn != nil && (errors.Is(err, errHalted) || err != nil && ctx.Err() != nil) {
+			im.uncompared.Store(&err)
+		}
+		return err
+	}
+	m.CompareWith(ctx, im.Client.Table(im.Table), family, func(read func() error) error { return note(read()) })
+	if t := im.turn; t != nil && len(t.earlier) > 0 {
+		earlier := t.earlier
+		m.Follow(func() error { return note(awaitEnds(ctx, earlier)) })
+	}
 }
 
 // parser reads the header, if the format has one.
@@ -461,6 +474,9 @@ func (im *Import) writeChunks(ctx context.Context, read *backlog, writer *writer
 
 // take judges a chunk, and holds it unless the earlier run has written it.
 func (r *course) take(ctx context.Context, c *chunk) error {
+	if why := r.uncompared.Load(); why != nil && c.err == nil {
+		c.err, c.lines = *why, r.lines
+	}
 	switch {
 	case r.passed && (c.err != nil || c.tooOld != nil):
 		return r.stopAt(ctx, c)

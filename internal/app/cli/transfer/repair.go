@@ -5,6 +5,7 @@ package transfer
 // the deletes and corrections made since. So a file that has later ones in the table lists each cell before it writes that.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,28 +18,57 @@ import (
 	"github.com/terntables/tern"
 )
 
-var errOvertakenAndDropped = errors.New("an earlier file has been written after it, and has replaced some of its cells. " +
-	"Those are not written again, since that could bring dropped rows back: import it by itself, and repeat the drops")
+var (
+	errOvertakenAndDropped = errors.New("an earlier file has been written after it, and has replaced some of its cells. " +
+		"Those are not written again, since that could bring dropped rows back: import it by itself, and repeat the drops")
+	errAfterBlocked = errors.New("it is in the table, but may have cells in common with an earlier file that is left to be imported by itself: " +
+		"import this one by itself after that, so that it still wins, and repeat the drops")
+)
 
 // repair is a pass over a finished file.
 type repair struct {
-	since     int        // The last run after which its cells were known to win.
+	after     cellRuns   // See finishedFile.winsUpTo.
 	replaced  *cellIndex // If it is nil, an earlier file has kept no list, and all cells count as replaced.
 	isBlocked bool       // Rows have been dropped since the file was written.
 }
 
+// winsUpTo returns the runs beyond both of which an earlier file's cell replaces or hides this file's.
+// A repair has dealt with what was written before it. But most cells keep the timestamps of the file's first run, and all later ones hide those.
+func (f *finishedFile) winsUpTo() cellRuns {
+	return cellRuns{max(f.Began, f.Repaired), min(f.Began, cmp.Or(f.Written.Earliest, f.Began))}
+}
+
 func (p *repair) wants(c writtenCell) bool {
-	return p.replaced == nil || p.replaced.lastRun(c.hash) > p.since
+	if p.replaced == nil {
+		return true
+	}
+	last := p.replaced.lastRuns(c.hash)
+	return last.written > p.after.written && last.reserved > p.after.reserved
 }
 
 func (fl *Files) cellsOf(path string) string { return fl.progressOf(path) + ".cells" }
 
+// unfinished returns the progress that an earlier run has left of a file. If that is damaged, the file's import says so.
+func (fl *Files) unfinished(path string) (saved checkpoint) {
+	if data, err := os.ReadFile(fl.progressOf(path)); err != nil || json.Unmarshal(data, &saved) != nil {
+		return checkpoint{}
+	}
+	return saved
+}
+
+// traceOf returns what earlier runs have written of a file, whether or not they have finished it.
+func (fl *Files) traceOf(path string, listed finishedFile) trace {
+	x := trace{extent: listed.Written, run: listed.Ended, cells: fl.cellsOf(path)}
+	if saved := fl.unfinished(path); max(saved.Ended, saved.Run) > listed.Ended && saved.isBegun() {
+		x.extent, x.run = saved.Written, max(saved.Ended, saved.Run)
+	}
+	return x
+}
+
 // lastWritten returns the place of the last file of which an earlier run has written some, or -1.
 func (fl *Files) lastWritten(paths []string) int {
 	for i := len(paths) - 1; i >= 0 && fl.Resume; i-- {
-		var saved checkpoint
-		data, err := os.ReadFile(fl.progressOf(paths[i]))
-		if fl.finished[absolute(paths[i])].Written.First != nil || err == nil && (json.Unmarshal(data, &saved) != nil || saved.Bytes > 0) {
+		if saved := fl.unfinished(paths[i]); saved.isBegun() || fl.finished[absolute(paths[i])].Written.First != nil {
 			return i
 		}
 	}
@@ -47,18 +77,22 @@ func (fl *Files) lastWritten(paths []string) int {
 
 // repairIfOvertaken is for a file that is finished, as t.listed says.
 func (fl *Files) repairIfOvertaken(ctx context.Context, path string, file *os.File, t *turn) error {
-	p := &repair{since: max(t.listed.Began, t.listed.Repaired), isBlocked: t.listed.Began < fl.dropped}
-	if p.since == t.run {
+	p := &repair{after: t.listed.winsUpTo(), isBlocked: t.listed.Began < fl.dropped}
+	if p.after.written == t.run && fl.dropped == 0 {
 		return nil
 	}
 	if err := t.awaitAll(ctx); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(t.before, func(other trace) bool { return other.isBlocked && other.wouldOutrank(&t.listed.Written) }) {
+		t.trace.isBlocked = true
+		return errAfterBlocked
+	}
 	overtaken, areListed := false, true
 	for _, other := range t.before {
-		if other.outranks(&t.listed.Written, p.since) {
+		if other.outranks(&t.listed.Written, p.after) {
 			_, err := os.Stat(other.cells)
-			overtaken, areListed = true, areListed && err == nil && other.isListedAfter(p.since)
+			overtaken, areListed = true, areListed && err == nil && other.isListedAfter(p.after.written)
 		}
 	}
 	if !overtaken {
@@ -84,6 +118,7 @@ func (fl *Files) repairIfOvertaken(ctx context.Context, path string, file *os.Fi
 		err = fmt.Errorf("an earlier file may have replaced its cells, and %d of its lines are bad now. To import it again, touch it", bad)
 	}
 	if err != nil {
+		t.trace.isBlocked = errors.Is(err, errOvertakenAndDropped)
 		return err
 	}
 	fl.listing.Lock()
@@ -116,9 +151,9 @@ func (t *turn) beforeWriting(e *entries) error {
 				kept = append(kept, c.mutations...)
 			}
 			if c.isChosen {
-				t.cellList.add(c, t.trace.Reserved) // It may be from a spare, and then hides nothing.
+				t.cellList.add(c.hash, cellRuns{t.run, t.trace.Reserved})
 			} else {
-				t.cellList.add(c, t.run)
+				t.cellList.add(c.hash, cellRuns{t.run, t.run})
 			}
 		}
 		if t.repair != nil {

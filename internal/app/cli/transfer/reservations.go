@@ -34,6 +34,9 @@ func (c *checkpoint) lastReservation() (last reservation) {
 	return last
 }
 
+// isBegun reports whether a run that resumes keeps anything of an earlier one: its cells, or only its timestamps.
+func (c *checkpoint) isBegun() bool { return c.Bytes > 0 || len(c.Reserved) > 0 }
+
 // hold adds a chunk to the batch. It asks for just the timestamps that it uses, since other imports
 // must wait for those to pass. The spans of a named input are whole milliseconds.
 func (r *course) hold(c *chunk) {
@@ -71,7 +74,7 @@ func (r *course) release(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		saved.Written.Reserved, r.now.Written.Reserved = r.turn.written().Reserved, r.turn.written().Reserved
+		saved.Written, r.now.Written = r.turn.written(), r.turn.written()
 		for i, span := range b.spans {
 			saved.addReservation(reservation{Until: tern.Timestamp(span.From + span.Micros), Shift: tern.Timestamp(starts[i] - span.From)})
 		}

@@ -61,9 +61,11 @@ func (im *Import) reserve(ctx context.Context, spans []tern.TimeSpan) (starts []
 		next, t.used = max(next, span.From)+span.Micros, t.used+span.Micros
 	}
 	if next <= end {
-		t.spare.From, t.spare.Micros, t.trace.Reserved = next, end-next, max(t.trace.Reserved, t.spare.Run)
+		t.trace.noteReservation(t.spare.Run)
+		t.spare.From, t.spare.Micros = next, end-next
 		return starts, nil
 	}
-	t.spare, t.trace.Reserved = spare{}, t.run
+	t.trace.noteReservation(t.run)
+	t.spare = spare{}
 	return im.Client.ReserveTimestamps(ctx, im.Table, spans)
 }

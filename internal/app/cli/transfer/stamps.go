@@ -96,6 +96,7 @@ func (v *versions) toSave(now, saved checkpoint) checkpoint {
 func (c *checkpoint) withTimestampsOf(saved checkpoint) checkpoint {
 	point := *c
 	point.Stamps, point.Reserved = stampsBeyond(saved.Stamps, c.Bytes), saved.Reserved
+	point.Written.Reserved, point.Written.Earliest = saved.Written.Reserved, saved.Written.Earliest
 	return point
 }
 

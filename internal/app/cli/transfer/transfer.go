@@ -83,7 +83,8 @@ type checkpoint struct {
 	Reserved  []reservation  `json:"reserved,omitempty"` // Each is saved before it is used.
 
 	// Of an import of several files.
-	Run     int    `json:"run,omitzero"` // For the whole, the number of its latest run. For a file, that of the run which wrote its first line.
+	Run     int    `json:"run,omitzero"`   // For the whole, the number of its latest run. For a file, that of the run which wrote its first line.
+	Ended   int    `json:"ended,omitzero"` // For a file, the latest run that may have written some.
 	Written extent `json:"written,omitzero"`
 	Dropped int    `json:"dropped,omitzero"` // The latest run that found that rows had been dropped since the one before.
 

@@ -59,17 +59,15 @@ func (t *turn) resume(c *checkpoint, chooses bool) (err error) {
 	if t == nil {
 		return nil
 	}
-	if saved := c.Written; saved.First == nil { // What it has written before, even with another text, is still in the table.
-		c.Written = t.trace.extent
-		c.Written.Reserved, c.Written.Listed = max(saved.Reserved, t.trace.Reserved), saved.Listed
-	}
-	if c.Bytes == 0 {
-		c.Run = t.run
+	if c.Written = t.trace.extent; !c.isBegun() { // What it has written before, even with another text, is still in the table.
+		if c.Run = t.run; t.repair == nil {
+			c.Written.Earliest = 0
+		}
 	}
 	if chooses && t.spare.Micros > 0 && len(c.Reserved) == 0 {
 		c.Timestamp = tern.Timestamp(t.spare.From)
 	}
-	switch c.Written.Listed = max(c.Written.Listed, t.trace.Listed); {
+	switch {
 	case !t.overtakes:
 		c.Written.Listed = t.run + 1
 	case c.Written.Listed > 0:
@@ -78,7 +76,7 @@ func (t *turn) resume(c *checkpoint, chooses bool) (err error) {
 	default:
 		c.Written.Listed = t.run
 	}
-	t.began, t.trace.extent, t.trace.run = c.Run, c.Written, t.run
+	t.began, t.trace.extent, t.trace.run, c.Ended = c.Run, c.Written, t.run, t.run
 	if t.overtakes && t.cellList == nil {
 		t.cellList, err = openCellList(t.trace.cells)
 	}

@@ -97,7 +97,8 @@ func (s *Source) join() error {
 		return err
 	}
 	context.AfterFunc(life, m.prober.client.Close)
-	options = append(options, kgo.ConsumeTopics(s.Topics...), kgo.WithContext(life), kgo.WithDecompressor(&m.inflater), kgo.WithHooks(m, &m.inflater, new(fetchSizer)))
+	options = append(options, kgo.ConsumeTopics(s.Topics...), kgo.WithContext(life), kgo.WithDecompressor(&m.inflater),
+		kgo.WithHooks(m, &m.inflater, new(fetchSizer)))
 	if s.Group != "" {
 		options = append(options, kgo.ConsumerGroup(s.Group), kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatEvery),
 			kgo.BlockRebalanceOnPoll(), // So a record is given the tenure that it was fetched in.

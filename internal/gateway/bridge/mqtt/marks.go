@@ -55,7 +55,7 @@ func (o Options) checkNames(ctx context.Context, mark string) error {
 	const random = 8
 	wasPresent, err := o.visit(ctx, mark[:max(len(mark)-random, 0)]+strings.ToLower(rand.Text()[:random]), forever, 0)
 	if wasPresent {
-		return fmt.Errorf("%w: it ignores the client ID", bridge.ErrNoMarks)
+		return bridge.ErrOneSession
 	}
 	return err
 }
@@ -65,7 +65,7 @@ func (o Options) LeaveMark(ctx context.Context, name string) error {
 	if wasPresent, err := o.visit(ctx, name, forever, markSeconds); err != nil {
 		return err
 	} else if wasPresent {
-		return fmt.Errorf("%w: it ignores the client ID", bridge.ErrNoMarks)
+		return bridge.ErrOneSession
 	}
 	isKept, err := o.visit(ctx, name, markSeconds, 0)
 	if err == nil && !isKept {
