@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/terntables/tern/internal/base/codec"
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/base/workclass"
 	"github.com/terntables/tern/internal/model/keys"
@@ -19,6 +20,20 @@ type Plan struct {
 	Assignments []Assignment
 	// Unannounced says that the workers do not tell their relays of each tablet, since there are too many.
 	Unannounced bool `cbor:",omitempty"`
+
+	encoded []byte // Nil until Freeze.
+}
+
+// Freeze encodes the plan once for all its workers. It must not be changed afterwards.
+func (p *Plan) Freeze() { p.encoded = codec.Marshal(p) }
+
+// MarshalCBOR implements cbor.Marshaler.
+func (p *Plan) MarshalCBOR() ([]byte, error) {
+	if p.encoded != nil {
+		return p.encoded, nil
+	}
+	type plain Plan
+	return codec.Marshal((*plain)(p)), nil
 }
 
 // Assignment is one tablet of a Plan.

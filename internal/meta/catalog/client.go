@@ -320,18 +320,30 @@ func (c *Client) readRoots(ctx context.Context, edits []Edit) ([]registry.Root, 
 // That error is errs.NotFound if the table has no rows.
 func (c *Client) Scan(ctx context.Context, table ids.Table, r keys.Range, skip Skip) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		for rest := r; ; {
-			page, err := c.list(ctx, &ListRequest{Table: table, Range: rest, Skip: skip})
+		for page, err := range c.pages(ctx, table, r, skip) {
 			if err != nil {
-				yield(Row{}, fmt.Errorf("reading the catalog: %w", err))
+				yield(Row{}, err)
 				return
 			}
-			for _, stored := range page.Stored {
+			for _, stored := range page {
 				if row, err := Decode[Row](stored); !yield(row, err) || err != nil {
 					return
 				}
 			}
-			if keys.CompareEnds(page.End, r.End) >= 0 {
+		}
+	}
+}
+
+// pages yields the stored rows of a Scan, as each call returns them.
+func (c *Client) pages(ctx context.Context, table ids.Table, r keys.Range, skip Skip) iter.Seq2[[][]byte, error] {
+	return func(yield func([][]byte, error) bool) {
+		for rest := r; ; {
+			page, err := c.list(ctx, &ListRequest{Table: table, Range: rest, Skip: skip})
+			if err != nil {
+				yield(nil, fmt.Errorf("reading the catalog: %w", err))
+				return
+			}
+			if !yield(page.Stored, nil) || keys.CompareEnds(page.End, r.End) >= 0 {
 				return
 			}
 			rest.Start = page.End
@@ -341,34 +353,39 @@ func (c *Client) Scan(ctx context.Context, table ids.Table, r keys.Range, skip S
 
 // Rows is Scan into a slice, with many of the catalog's tablets searched at once.
 func (c *Client) Rows(ctx context.Context, table ids.Table, r keys.Range, skip Skip) ([]Row, error) {
-	rows, damage, err := collect(ctx, c, table, r, skip, func(row *Row) Row { return *row })
+	rows, damage, err := collect(ctx, c, table, r, skip, func(row *Row) *Head { return &row.Head })
 	if err := cmp.Or(err, damage); err != nil {
 		return nil, err
 	}
 	return rows, nil
 }
 
-// collect keeps something of each row of a Scan. It leaves out the catalog's tablets that fail with errs.Corrupt, and returns one such failure.
-func collect[T any](ctx context.Context, c *Client, table ids.Table, r keys.Range, skip Skip, keep func(*Row) T) (_ []T, damage, _ error) {
-	parts := c.Parts(table, r)
+// collect decodes the rows of a Scan. It leaves out the catalog's tablets that fail with errs.Corrupt, and returns one such failure.
+// The rows of one owner share its name and address.
+//
+// A recovery waits for this, with up to a million rows. So each is decoded in place, and copied only once.
+func collect[T Row | Outline](ctx context.Context, c *Client, table ids.Table, r keys.Range, skip Skip, head func(*T) *Head) (_ []T, damage, _ error) {
 	type scanned struct {
-		kept        []T
-		first, last keys.Range // Of the rows.
-		err         error
+		rows []T
+		err  error
 	}
-	found := parallel.Map(callsAtOnce, parts, func(part keys.Range) (s scanned) {
-		for row, err := range c.Scan(ctx, table, part, skip) {
+	found := parallel.Map(callsAtOnce, c.Parts(table, r), func(part keys.Range) (s scanned) {
+		for page, err := range c.pages(ctx, table, part, skip) {
 			if err != nil {
 				return scanned{err: err}
 			}
-			if len(s.kept) == 0 {
-				s.first = row.Range
+			s.rows = append(s.rows, make([]T, len(page))...)
+			for i, stored := range page {
+				row := &s.rows[len(s.rows)-len(page)+i]
+				if err := decode(stored, row); err != nil {
+					return scanned{err: err}
+				}
+				head(row).shareOwner()
 			}
-			s.kept, s.last = append(s.kept, keep(&row)), row.Range
 		}
 		return s
 	})
-	var all []T
+	var all [][]T
 	var last keys.Range
 	for _, s := range found {
 		switch {
@@ -376,14 +393,15 @@ func collect[T any](ctx context.Context, c *Client, table ids.Table, r keys.Rang
 			damage = s.err
 		case s.err != nil:
 			return nil, nil, s.err
-		case len(s.kept) > 0:
-			if len(all) > 0 && last.Covers(s.first) && s.first.Covers(last) { // One tablet lies across both parts.
-				s.kept = s.kept[1:]
+		case len(s.rows) > 0:
+			first, end := head(&s.rows[0]).Range, head(&s.rows[len(s.rows)-1]).Range
+			if len(all) > 0 && last.Covers(first) && first.Covers(last) { // One tablet lies across both parts.
+				s.rows = s.rows[1:]
 			}
-			all, last = append(all, s.kept...), s.last
+			all, last = append(all, s.rows), end
 		}
 	}
-	return all, damage, nil
+	return slices.Concat(all...), damage, nil
 }
 
 // RowAt returns the row of the tablet that holds key.

@@ -28,13 +28,15 @@ type Outline struct {
 // Outline returns the row's outline. The outlines of one owner share its name and address.
 func (r *Row) Outline() Outline {
 	o := Outline{Head: r.Head, Replay: r.Replay}
-	o.Owner.Name, o.Owner.Addr = unique.Make(o.Owner.Name).Value(), unique.Make(o.Owner.Addr).Value()
+	o.shareOwner()
 	return o
 }
 
+func (h *Head) shareOwner() { h.Owner = unique.Make(h.Owner).Value() }
+
 // Outlines lists a whole table. It leaves out the catalog's tablets that fail with errs.Corrupt, and returns one such failure.
 func (c *Client) Outlines(ctx context.Context, table ids.Table, skip Skip) (_ []Outline, damage, _ error) {
-	return collect(ctx, c, table, keys.Range{}, skip, (*Row).Outline)
+	return collect(ctx, c, table, keys.Range{}, skip, func(o *Outline) *Head { return &o.Head })
 }
 
 // Complete returns the rows of some outlines, in their order. It leaves out those that have changed or gone.

@@ -246,8 +246,7 @@ func (tg *Group) rearrange(out, in []*tabletState) {
 		changed[tab.Table] = append(changed[tab.Table], tab)
 	}
 	for table, ts := range changed {
-		ts = slices.DeleteFunc(append(ts, next.of(table).tablets...), func(tab *tabletState) bool { return leaving[tab] })
-		slices.SortFunc(ts, compareTablets)
+		ts = slices.DeleteFunc(inserted(next.of(table).tablets, ts), func(tab *tabletState) bool { return leaving[tab] })
 		next[table] = newRouter(ts)
 		if len(ts) == 0 {
 			delete(next, table)
@@ -259,6 +258,17 @@ func (tg *Group) rearrange(out, in []*tabletState) {
 	tg.keeper.rowsDue.Raise()
 	tg.changed()
 	tg.maintenance.Changed()
+}
+
+// inserted returns a new sorted list, and sorts more. Writes wait meanwhile, and a recovery adds to thousands of tablets many times over.
+func inserted(sorted, more tablets) tablets {
+	slices.SortFunc(more, compareTablets)
+	all := make(tablets, 0, len(sorted)+len(more))
+	for _, tab := range more {
+		before, _ := slices.BinarySearchFunc(sorted, tab, compareTablets)
+		all, sorted = append(append(all, sorted[:before]...), tab), sorted[before:]
+	}
+	return append(all, sorted...)
 }
 
 // replace is rearrange for a caller that does not hold the commit lock.
