@@ -233,6 +233,12 @@ func (r *run) Run(ctx context.Context, rig *scenario.Rig) (fmt.Stringer, error) 
 	r.Shape, r.result = fleet.Tidy{Fleet: r.Fleet}, newResult(&r.options)
 	r.result.ServerCPUs, r.result.ClientCPUs = rig.ServerCPUs, rig.ClientCPUs
 	r.result.Servers, r.result.Stores = len(rig.Manifest.WithRole(local.Server)), len(rig.Manifest.WithRole(local.Store))
+	r.say = rig.Say
+	var beating sync.WaitGroup
+	defer beating.Wait()
+	alive, stop := context.WithCancel(ctx)
+	defer stop()
+	beating.Go(func() { r.beat(alive) })
 	steps := []scenario.Job{r.create, r.fill}
 	if r.hasNewClients() {
 		steps = append(steps, r.connect)

@@ -1,7 +1,9 @@
 package scale
 
 import (
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/terntables/tern/internal/app/bench/fleet"
 )
@@ -23,6 +25,18 @@ func TestEachDeviceHasOneGeneratorWhichHasItsWritersClients(t *testing.T) {
 		}
 		if len(busy) != parts {
 			t.Errorf("%d of %d generators have devices", len(busy), parts)
+		}
+	}
+}
+
+func TestAGeneratorIsDeadOnlyWhileTheBeatsCanBeRead(t *testing.T) {
+	now := time.Unix(0, 0)
+	w := deathWatch{looked: now}
+	for i, gap := range []time.Duration{beatEvery, beatEvery, time.Hour, beatEvery} {
+		now = now.Add(gap)
+		part, still := w.note(now, []string{strconv.Itoa(i), "7", strconv.Itoa(i)})
+		if want := []time.Duration{beatEvery, 2 * beatEvery, 4 * beatEvery, 5 * beatEvery}[i]; still != want || i > 0 && part != 1 {
+			t.Errorf("at look %d, part %d has been still for %v", i, part, still)
 		}
 	}
 }
