@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -23,7 +24,7 @@ const (
 type History struct {
 	servers    map[string]*past // By name.
 	looked     time.Time
-	hurryUntil time.Time
+	hurryUntil map[string]time.Time // For the servers that have given or taken a hot tablet.
 }
 
 // past is what is remembered of a server that is out of line, or lately was.
@@ -34,7 +35,7 @@ type past struct {
 }
 
 // Discount takes each round of reports, and changes them so that Moves leaves alone the load that has not lasted.
-// It leaves a server as it is that is full or hot, and all of them while one is new or a hot range is being spread.
+// It leaves a server as it is that is full or hot, or has a part in the spreading of a hot range, and all of them while one is new.
 func (h *History) Discount(now time.Time, servers []Server) {
 	var total Weight
 	for _, s := range servers {
@@ -45,9 +46,10 @@ func (h *History) Discount(now time.Time, servers []Server) {
 	others := func(s *Server) (load, size float64) {
 		return (total.load() - s.load()) / (n - 1), (total.size() - s.size()) / (n - 1)
 	}
-	hurried := now.Before(h.hurryUntil) || slices.ContainsFunc(servers, func(s Server) bool {
+	maps.DeleteFunc(h.hurryUntil, func(_ string, until time.Time) bool { return !now.Before(until) })
+	someIsNew := slices.ContainsFunc(servers, func(s Server) bool {
 		load, size := others(&s)
-		return s.Load < load/2 && s.size() < size/2 // It is new.
+		return s.Load < load/2 && s.size() < size/2
 	})
 	before := h.servers
 	h.servers = map[string]*past{}
@@ -61,7 +63,8 @@ func (h *History) Discount(now time.Time, servers []Server) {
 			h.servers[s.Name] = p
 			p.note(now, s)
 		}
-		if load, _ := others(s); !hurried && !s.Full && s.Load <= max(2*load, load+wideGap) {
+		_, hurried := h.hurryUntil[s.Name]
+		if load, _ := others(s); !hurried && !someIsNew && !s.Full && s.Load <= max(2*load, load+wideGap) {
 			p.discount(s)
 		}
 	}
@@ -86,9 +89,15 @@ func (p *past) discount(s *Server) {
 	}
 }
 
-// Moved takes the moves that came of the last look.
+// Moved takes the moves that came of the last look. Only a hot tablet's two servers are hurried: among hundreds, many are always out of line for a moment.
 func (h *History) Moved(servers []Server, moves []Move) {
-	if slices.ContainsFunc(moves, func(m Move) bool { return m.ForLoad && servers[m.From].Movable[m.Tablet].Load >= hotLoad }) {
-		h.hurryUntil = h.looked.Add(2 * memorySpan)
+	if h.hurryUntil == nil {
+		h.hurryUntil = map[string]time.Time{}
+	}
+	for _, m := range moves {
+		if m.ForLoad && servers[m.From].Movable[m.Tablet].Load >= hotLoad {
+			until := h.looked.Add(2 * memorySpan)
+			h.hurryUntil[servers[m.From].Name], h.hurryUntil[servers[m.To].Name] = until, until
+		}
 	}
 }

@@ -3,6 +3,7 @@ package balance
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -95,6 +96,35 @@ func TestAHotRangeIsFollowedUpAtOnce(t *testing.T) {
 	l.look(withFirst(tablets(20, 15_000, 0), 800))
 	if len(l.look(withFirst(tablets(20, 4500, 0), 3000))) == 0 {
 		t.Error("what the first round has left uneven has to wait")
+	}
+}
+
+// B1312.
+func TestBugAHotTabletsMoveLeavesThePassingLoadOfOtherServersAlone(t *testing.T) {
+	var l timeline
+	calm := func() (c cluster) {
+		for range 40 {
+			c = append(c, tablets(20, 250, 0))
+		}
+		return c
+	}
+	c := calm()
+	c[0][0].Load, c[0][1].Load = 15_000, 15_000
+	hot := l.look(c)
+	if len(hot) == 0 || c[0][hot[0].Tablet].Load < hotLoad {
+		t.Fatalf("the first moves are %v", hot)
+	}
+	c = calm()
+	for server := range c {
+		if server > 0 && server < 10 && !slices.ContainsFunc(hot, func(m Move) bool { return m.To == server }) {
+			c[server] = tablets(20, 700, 0)
+		}
+	}
+	for _, m := range hot { // They have been filled.
+		c[m.From], c[m.To] = tablets(20, 380, 0), tablets(20, 380, 0)
+	}
+	if moves := l.look(c); len(moves) > 0 {
+		t.Errorf("a second's burst on other servers led to %d moves", len(moves))
 	}
 }
 
