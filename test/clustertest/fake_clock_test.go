@@ -16,7 +16,10 @@ import (
 
 // onFakeClock is start for a test whose verdict depends on a rate or on a pause. A busy machine changes neither there.
 func onFakeClock(t *testing.T, o clustertest.Options, test func(*testing.T, *rig)) {
-	const latency = 200 * time.Microsecond
+	onFakeClockWith(t, 200*time.Microsecond, o, test)
+}
+
+func onFakeClockWith(t *testing.T, latency time.Duration, o clustertest.Options, test func(*testing.T, *rig)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, end := context.WithCancel(context.Background())

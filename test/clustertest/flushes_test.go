@@ -41,3 +41,43 @@ func TestBugTabletsThatAreWrittenAlikeAreNotFlushedAllAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// B1313. The network is so slow that a commit of the log counts as slow.
+func TestBugAnOrderToCompactMakesWayForSlowWrites(t *testing.T) {
+	const tablets = 600
+	onFakeClockWith(t, 30*time.Millisecond, clustertest.Options{Servers: 1}, func(t *testing.T, r *rig) {
+		ctx, table, other := t.Context(), r.create("t", cuts(tablets, 1)...), r.create("other")
+		fill := func(n int) {
+			var batch tern.Batch
+			for i := range tablets {
+				batch.Put(key(i), "f", fmt.Append(nil, n), 0, []byte("value"))
+			}
+			r.must(table.Write(ctx, &batch))
+		}
+		// compact returns how long that took, and for how much of it only the first tablet had been flushed.
+		compact := func(n int, writing bool) (took, uneven time.Duration) {
+			fill(n)
+			before, err := r.client.Tablets(ctx, "t")
+			r.must(err)
+			began, compacted := time.Now(), make(chan error, 1)
+			go func() { compacted <- r.client.Compact(ctx, "t") }()
+			for last := began; len(compacted) == 0; last = time.Now() {
+				if writing {
+					r.must(other.Apply(ctx, key(0), tern.Put("f", nil, 0, nil)))
+				}
+				now, err := r.client.Tablets(ctx, "t")
+				r.must(err)
+				if now[0].Bytes != before[0].Bytes && now[len(now)-1].Bytes == before[len(before)-1].Bytes {
+					uneven += time.Since(last)
+				}
+			}
+			r.must(<-compacted)
+			return time.Since(began), uneven
+		}
+		compact(0, false)
+		alone, _ := compact(1, false)
+		if took, uneven := compact(2, true); took < 2*alone || took > 5*alone || uneven < alone/2 {
+			t.Errorf("it took %v alone, and %v beside slow writes; the last tablet's flush came %v after the first's", alone, took, uneven)
+		}
+	})
+}

@@ -25,6 +25,8 @@ const (
 	stint       = 10 * time.Millisecond
 	longestRest = 200 * time.Millisecond
 	slowCommit  = 25 * time.Millisecond
+	// No backlog hurries a merge that was ordered, so it rests for at most orderedRest times as long as it has worked.
+	orderedRest = 3
 )
 
 // Pacer is safe for concurrent use.
@@ -122,6 +124,8 @@ func (p *Pacer) addWorking(merges int) {
 
 // Merge is the writing of one file, by one goroutine.
 type Merge struct {
+	Ordered bool // Somebody waits for it.
+
 	pacer   *Pacer
 	task    workclass.Task
 	hasTime func() bool
@@ -160,7 +164,11 @@ func (m *Merge) rest(ctx context.Context) {
 		m.task.Resume()
 	case p.LogIsSlow() && time.Since(m.rested) >= stint:
 		p.addWorking(-1) // The gauge is of how fast merging can go.
-		_ = backoff.Sleep(ctx, longestRest)
+		rest := longestRest
+		if m.Ordered {
+			rest = min(rest, orderedRest*time.Since(m.rested))
+		}
+		_ = backoff.Sleep(ctx, rest)
 		p.addWorking(1)
 		m.rested = time.Now()
 		m.task.Resume()

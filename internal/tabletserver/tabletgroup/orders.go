@@ -193,6 +193,22 @@ func (tg *Group) Compact(ctx context.Context, tablets []wire.Location, rows ...k
 	if len(rows) == 0 {
 		rows = keys.Set{{}}
 	}
+	// Flushes are not paced. Each waits for the merges before it, or all servers would write all their memtables at once.
+	for from := 0; from < len(tablets); {
+		to := from + tg.oneFlush(tablets[from:])
+		merged, err := tg.flushAndCompact(ctx, tablets[from:to], keys.NewSet(rows...))
+		if err != nil {
+			return done, err
+		}
+		for _, i := range merged {
+			done = append(done, from+i)
+		}
+		from = to
+	}
+	return done, nil
+}
+
+func (tg *Group) flushAndCompact(ctx context.Context, tablets []wire.Location, rows keys.Set) (done []int, _ error) {
 	flushed, err := tg.Flush(ctx, tablets)
 	if err != nil {
 		return nil, err
@@ -203,7 +219,7 @@ func (tg *Group) Compact(ctx context.Context, tablets []wire.Location, rows ...k
 			found = append(found, tab)
 		}
 	}
-	merged, err := tg.maintenance.CompactWhole(ctx, stored(found), keys.NewSet(rows...))
+	merged, err := tg.maintenance.CompactWhole(ctx, stored(found), rows)
 	if err != nil {
 		return nil, err
 	}

@@ -74,6 +74,7 @@ type Manager struct {
 	// unfetchedMerges counts apart the one round of tablets that still read an off-site copy, since its bucket may hang.
 	unfetchedMerges atomic.Int32
 	hurried         atomic.Bool // Their backlog is long, or writers are being held back.
+	throttling      atomic.Bool // They are.
 	pushback        atomic.Bool // As in wire.Settings.
 	pacer           *pacing.Pacer
 
