@@ -32,7 +32,7 @@ const (
 )
 
 // AcceptBatches lets an embedded member delay a run of changes to the rosters by a fraction of a second, and send them together.
-// Call it before any Watch.
+// It also compresses those, and long listings. Call it before any Watch.
 func (c *Client) AcceptBatches() { c.batches.Store(true) }
 
 // Require implements kv.Requiring.
@@ -40,6 +40,9 @@ func (c *Client) Require(r kv.Requirement) { c.required.Store(&r) }
 
 func (c *Client) withRequirement(ctx context.Context) context.Context {
 	ctx = metadata.AppendToOutgoingContext(ctx, CallerHeader, CallerVersion)
+	if c.batches.Load() {
+		ctx = metadata.AppendToOutgoingContext(ctx, BatchesHeader, "1")
+	}
 	r := c.required.Load()
 	if r == nil || kv.IsUnchecked(ctx) {
 		return ctx
@@ -58,9 +61,6 @@ func (c *Client) sendingRequirement() []grpc.DialOption {
 		grpc.WithChainStreamInterceptor(func(
 			ctx context.Context, stream *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
 		) (grpc.ClientStream, error) {
-			if c.batches.Load() {
-				ctx = metadata.AppendToOutgoingContext(ctx, BatchesHeader, "1")
-			}
 			return open(c.withRequirement(ctx), stream, conn, method, options...)
 		}),
 	}

@@ -1,6 +1,7 @@
 package embedded
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,8 @@ import (
 )
 
 // Every node follows the rosters, and etcd sends each change to each watcher by itself. When a thousand nodes start, that is millions
-// of messages. So a member gathers a run of such changes into batches, for the clients that allow it. Journal 1805 has the figures.
+// of messages. So a member gathers a run of such changes into batches, for the clients that allow it.
+// It compresses them too, since the masters' links are what such a start waits for. Journal 1805 has the figures.
 const (
 	// A client hears of promptChanges in a row at once, and then of one more for each promptEvery of quiet.
 	promptChanges = 8
@@ -28,15 +30,34 @@ const (
 	// fewestClients is the least number for which batches are worth any wait.
 	fewestClients = 16
 	maxHeldBytes  = 256 << 10
+	// fewestCompressed is the least number of records in a listing that is worth it.
+	fewestCompressed = 32
 )
 
-// batchingWatches is the interceptor that does so.
+func acceptsBatches(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, etcd.BatchesHeader)) > 0
+}
+
+// compress has no effect on the answers to a client that could not read the result.
+func compress(ctx context.Context) { _ = grpc.SetSendCompressor(ctx, etcd.Compression) }
+
+// compressingLists is the interceptor for the first reading of a roster, or of the volumes.
+func compressingLists(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	reply, err := handle(ctx, request)
+	if list, _ := reply.(*etcdserverpb.RangeResponse); len(list.GetKvs()) >= fewestCompressed && acceptsBatches(ctx) {
+		compress(ctx)
+	}
+	return reply, err
+}
+
+// batchingWatches is the interceptor for the changes.
 func batchingWatches() grpc.StreamServerInterceptor {
 	var clients atomic.Int64
 	return func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		if info.FullMethod != etcdserverpb.Watch_Watch_FullMethodName || len(metadata.ValueFromIncomingContext(stream.Context(), etcd.BatchesHeader)) == 0 {
+		if info.FullMethod != etcdserverpb.Watch_Watch_FullMethodName || !acceptsBatches(stream.Context()) {
 			return handle(server, stream)
 		}
+		compress(stream.Context())
 		clients.Add(1)
 		defer clients.Add(-1)
 		b := &batcher{ServerStream: stream, clients: &clients, prompt: rate.NewLimiter(rate.Every(promptEvery), promptChanges)}

@@ -1,10 +1,14 @@
 package embedded
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,9 +18,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/terntables/tern/internal/base/backoff"
 	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/meta/etcd"
 	"github.com/terntables/tern/internal/meta/internal/keyspace"
+	"github.com/terntables/tern/internal/meta/kv"
 )
 
 // watchClient is the far end of a stream of watches.
@@ -134,4 +140,60 @@ func TestNothingFollowsABatchThatWasLost(t *testing.T) {
 			t.Errorf("the stream goes on (%v)", err)
 		}
 	})
+}
+
+// countingProxy returns an address that leads to another, and the count of the bytes that have come back.
+func countingProxy(t *testing.T, target string) (addr string, received *atomic.Int64) {
+	l, err := new(net.ListenConfig).Listen(t.Context(), "tcp", testkit.Addr(t))
+	testkit.Check(t, err)
+	t.Cleanup(func() { _ = l.Close() })
+	received = new(atomic.Int64)
+	go func() {
+		for caller, err := l.Accept(); err == nil; caller, err = l.Accept() {
+			if callee, err := new(net.Dialer).DialContext(t.Context(), "tcp", target); err == nil {
+				go func() { _, _ = io.Copy(callee, caller); _ = callee.Close() }()
+				go func() { _, _ = io.Copy(countedWriter{caller, received}, callee); _ = caller.Close() }()
+			}
+		}
+	}()
+	return l.Addr().String(), received
+}
+
+type countedWriter struct {
+	io.Writer
+	bytes *atomic.Int64
+}
+
+func (w countedWriter) Write(p []byte) (int, error) {
+	w.bytes.Add(int64(len(p)))
+	return w.Writer.Write(p)
+}
+
+func TestRostersReachANodeCompressed(t *testing.T) {
+	t.Parallel()
+	ctx, config := t.Context(), loneConfig(t)
+	member, err := StartMember(ctx, config)
+	testkit.Check(t, err)
+	defer member.Close()
+	var ops []kv.Op
+	for i := range 100 { // Several windows in all.
+		ops = append(ops, kv.Op{Key: fmt.Sprint(keyspace.StoresPrefix, 100+i), Value: bytes.Repeat(fmt.Append(nil, i, " "), 4000)})
+	}
+	var written kv.Revision
+	testkit.Check(t, backoff.Until(ctx, func() (err error) { written, err = member.inProcess().Txn(ctx, nil, ops...); return err }))
+	addr, received := countingProxy(t, config.ListenClient)
+	client, err := etcd.Dial([]string{addr}, nil)
+	testkit.Check(t, err)
+	defer client.Close()
+	client.AcceptBatches()
+
+	var listed, watched []kv.Entry
+	testkit.Check(t, backoff.Until(ctx, func() (err error) { listed, _, err = client.List(ctx, keyspace.StoresPrefix); return err }))
+	for watched = range client.Watch(ctx, keyspace.StoresPrefix, written-1) {
+		break
+	}
+	same := func(e kv.Entry, op kv.Op) bool { return e.Key == op.Key && bytes.Equal(e.Value, op.Value) }
+	if !slices.EqualFunc(listed, ops, same) || !slices.EqualFunc(watched, ops, same) || received.Load() > 200<<10 {
+		t.Errorf("%d records were listed and %d watched, in %d bytes", len(listed), len(watched), received.Load())
+	}
 }

@@ -139,7 +139,8 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	logger := zap.New(core, zap.WithPanicHook(fatalHook{c, zapcore.WriteThenPanic}), zap.WithFatalHook(fatalHook{c, zapcore.WriteThenFatal}))
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger.Named("etcd"))
 	options := append(append(survivingRemoval(), m.countingFailedTransactions()), m.checkingRequirements()...)
-	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), grpc.ChainStreamInterceptor(batchingWatches()), grpc.InTapHandle(m.gate))
+	options = append(options, grpc.ChainUnaryInterceptor(compressingLists), grpc.ChainStreamInterceptor(batchingWatches()))
+	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), grpc.InTapHandle(m.gate))
 	cfg.InitialClusterToken = cmp.Or(how.token, cfg.InitialClusterToken)
 	if how.addedTo != "" {
 		cfg.ClusterState, cfg.InitialCluster = embed.ClusterStateFlagExisting, how.addedTo
