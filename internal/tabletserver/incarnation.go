@@ -84,21 +84,10 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	ctx, end := context.WithCancelCause(lease.Context())
 	defer end(nil)
 
-	joined, err := s.Registry.Join(ctx, lease, s.Name, s.Addr)
+	joined, err := s.join(ctx, lease)
 	if err != nil {
-		return fmt.Errorf("registering: %w", err)
+		return err
 	}
-	s.Log.Info("registered", "incarnation", joined.Incarnation)
-	if s.Keyring != nil { // A revocation waits only for the servers that have joined.
-		if err := backoff.Until(ctx, func() error { return s.Keyring.CatchUp(ctx) }); err != nil {
-			return fmt.Errorf("reading the tokens: %w", err)
-		}
-	}
-	published, err := s.Registry.Watermark(ctx) // Likewise a roll call.
-	if err != nil {
-		return fmt.Errorf("reading the cluster's time: %w", err)
-	}
-	s.learn(published)
 	closed := newClosedTables(s.Registry)
 	if err := closed.learn(ctx, true); err != nil {
 		return err
@@ -148,6 +137,26 @@ func (s *server) live(ctx context.Context, ready func()) error {
 	ready()
 	<-ctx.Done()
 	return context.Cause(ctx)
+}
+
+// join registers an incarnation, and reads what it would have been told of had it joined earlier.
+func (s *server) join(ctx context.Context, lease *registry.Lease) (registry.Server, error) {
+	joined, err := s.Registry.Join(ctx, lease, s.Name, s.Addr)
+	if err != nil {
+		return joined, fmt.Errorf("registering: %w", err)
+	}
+	s.Log.Info("registered", "incarnation", joined.Incarnation)
+	if s.Keyring != nil { // A revocation waits only for the servers that have joined.
+		if err := backoff.Until(ctx, func() error { return s.Keyring.CatchUp(ctx) }); err != nil {
+			return joined, fmt.Errorf("reading the tokens: %w", err)
+		}
+	}
+	published, err := s.Registry.Watermark(ctx) // Likewise a roll call.
+	if err != nil {
+		return joined, fmt.Errorf("reading the cluster's time: %w", err)
+	}
+	s.learn(published)
+	return joined, nil
 }
 
 func (s *server) newGroup(ctx context.Context, in *incarnation, id ids.TabletGroup, lease *registry.Lease) (*tabletgroup.Group, error) {
