@@ -138,9 +138,7 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	core := zapcore.NewCore(encoder, zapcore.AddSync(lines), m.logLevel)
 	logger := zap.New(core, zap.WithPanicHook(fatalHook{c, zapcore.WriteThenPanic}), zap.WithFatalHook(fatalHook{c, zapcore.WriteThenFatal}))
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger.Named("etcd"))
-	options := append(append(survivingRemoval(), m.countingFailedTransactions()), m.checkingRequirements()...)
-	options = append(options, grpc.ChainUnaryInterceptor(compressingLists), grpc.ChainStreamInterceptor(batchingWatches()))
-	cfg.GRPCAdditionalServerOptions = append(options, choosingLeaseIDs(), grpc.InTapHandle(m.gate))
+	cfg.GRPCAdditionalServerOptions = m.serverOptions()
 	cfg.InitialClusterToken = cmp.Or(how.token, cfg.InitialClusterToken)
 	if how.addedTo != "" {
 		cfg.ClusterState, cfg.InitialCluster = embed.ClusterStateFlagExisting, how.addedTo
@@ -197,6 +195,12 @@ func startOnce(ctx context.Context, c MemberConfig) (*Member, error) {
 	m.ports.beginMarkers(claiming, m.etcd.Server, m.inProcess(), c, fromOwnData && !how.keepsVote, reportStuck)
 	m.admitted.Store(claiming.Err() == nil) // If not, the caller hears from Stuck, Stopped or its own context.
 	return m, offline.Discard(c.asideDir())
+}
+
+func (m *Member) serverOptions() []grpc.ServerOption {
+	options := append(append(survivingRemoval(), m.countingFailedTransactions()), m.checkingRequirements()...)
+	options = append(options, grpc.ChainUnaryInterceptor(compressingLists), grpc.ChainStreamInterceptor(batchingWatches()))
+	return append(options, choosingLeaseIDs(), grpc.InTapHandle(m.gate))
 }
 
 // inProcess returns a client that needs no port, and no Close.
