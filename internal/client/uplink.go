@@ -50,7 +50,7 @@ func (u *uplink) room() int {
 	case u.bytes > u.bound-u.bound/callsPerBound:
 		return 0
 	}
-	return u.bound / callsPerBound
+	return max(u.bound/callsPerBound, leastUplinkBytes/2) // Smaller calls would cost an overloaded relay more for each row.
 }
 
 func (u *uplink) begin(now time.Time, bytes int) sending {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/terntables/tern/internal/meta/registry"
@@ -23,8 +22,7 @@ const (
 
 // carrier takes the log records of one beat to the storage nodes, in as few calls as it can.
 type carrier struct {
-	relay   *Relay
-	brought atomic.Int64 // Parcels, so far.
+	relay *Relay
 
 	mu       sync.Mutex // Guards the fields below.
 	expected int        // Deliveries that may yet bring a parcel.
@@ -52,7 +50,6 @@ func (c *carrier) add(p *parcel) {
 			c.next = &shipment{done: make(chan struct{})}
 		}
 		c.next.parcels = append(c.next.parcels, p)
-		c.brought.Add(1)
 	}
 	s, last := c.next, c.expected == 0
 	switch {

@@ -25,7 +25,7 @@ const Deliver = rpc.Method[wire.SharedWrite, Receipt]("relay.deliver")
 // The relay then tells it how many bytes each holder has acknowledged. An owner whose log is slow sends a Receipt before the call ends.
 const carryingDeliver = rpc.Stream[wire.SharedWrite](Deliver)
 
-// maxDeliveries bounds those to one owner that wait or are in flight. Each flow has one of each, unless its shares fill that.
+// maxDeliveries bounds those to one owner that wait or are in flight. Each flow has one that waits, unless its shares fill that.
 const maxDeliveries = 32
 
 // Receipt says what became of the shares of a delivery.
@@ -63,7 +63,7 @@ type delivery struct {
 	entries []int        // Empty while each has one cell.
 	shares  wire.Shares
 	sums    []uint64
-	sent    bool
+	sentAt  time.Time // Zero while it waits.
 
 	receipt *Receipt // Set before ended is, and done is closed.
 	ended   atomic.Bool

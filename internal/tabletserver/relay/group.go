@@ -35,7 +35,7 @@ type group struct {
 
 type member struct {
 	addr string
-	// heard is nil unless it has answered the last call. So a server that is silent leaves only one delivery of each table in doubt.
+	// heard is nil unless it has answered the last call. So a server that is silent is sent no more shares.
 	heard   *late.Heard
 	failed  bool // It has been called, and heard is nil.
 	askedAt time.Time
@@ -43,6 +43,7 @@ type member struct {
 
 	deliveries []*delivery // Those that wait or are in flight, oldest first.
 	lastShares int
+	lately     time.Duration // About the longest that its last few have taken.
 	nextMove   atomic.Uint64 // In its MoveLog.
 }
 

@@ -94,15 +94,15 @@ type seat struct {
 
 func (s seat) pending() bool { return s.delivery != nil && !s.delivery.ended.Load() }
 
-// outcomesOf returns what is known so far, and whether that is all.
-func outcomesOf(seats []seat) (_ *wire.ShareOutcomes, all bool) {
-	outcomes, all := &wire.ShareOutcomes{Logged: make(wire.LogMarks, len(seats))}, true
+// outcomesOf returns what is known so far, and how many seats are pending.
+func outcomesOf(seats []seat) (_ *wire.ShareOutcomes, pending int) {
+	outcomes := &wire.ShareOutcomes{Logged: make(wire.LogMarks, len(seats))}
 	for i, s := range seats {
 		switch {
 		case s.declined != nil:
 			outcomes.Fail(i, s.declined)
 		case s.pending():
-			all = false
+			pending++
 		default:
 			receipt := s.delivery.receipt
 			outcomes.Logged[i] = receipt.Logged[s.index]
@@ -113,30 +113,35 @@ func outcomesOf(seats []seat) (_ *wire.ShareOutcomes, all bool) {
 			}
 		}
 	}
-	return outcomes, all
+	return outcomes, pending
 }
 
 // answer returns the outcomes of all the seats. While some are pending it tells the writer of the others, at growing intervals.
+// A slow relay must not add to its own load, so a message without news is sent only as a sign of life.
 func (r *Relay) answer(request *wire.SharedWrite, seats []seat, writer *rpc.Peer) *wire.ShareOutcomes {
-	for pause, nextMove := beatEvery, request.NextMove; ; pause = min(2*pause, wire.RelayPulse) {
-		outcomes, all := outcomesOf(seats)
-		outcomes.Moves, nextMove = r.moves.since(nextMove, request.Table)
-		if outcomes.NextMove = nextMove; all {
-			return outcomes
+	var toldAt time.Time
+	for pause, nextMove, told := beatEvery, request.NextMove, 0; ; pause = min(2*pause, wire.RelayPulse) {
+		outcomes, pending := outcomesOf(seats)
+		if pending != told || time.Since(toldAt) >= wire.RelayPulse || pending == 0 {
+			outcomes.Moves, nextMove = r.moves.since(nextMove, request.Table)
+			if outcomes.NextMove = nextMove; pending == 0 {
+				return outcomes
+			}
+			_ = writer.Send(codec.Marshal(outcomes)) // The last answer repeats the outcomes.
+			told, toldAt = pending, time.Now()
 		}
-		_ = writer.Send(codec.Marshal(outcomes)) // The last answer repeats the outcomes.
-		awaitSeats(seats, pause)
+		limit := time.NewTimer(min(pause, wire.RelayPulse-time.Since(toldAt)))
+		awaitSeats(seats, limit.C)
+		limit.Stop()
 	}
 }
 
-func awaitSeats(seats []seat, longest time.Duration) {
-	limit := time.NewTimer(longest)
-	defer limit.Stop()
+func awaitSeats[T any](seats []seat, limit <-chan T) {
 	for _, s := range seats {
 		if s.pending() {
 			select {
 			case <-s.delivery.done:
-			case <-limit.C:
+			case <-limit:
 				return
 			}
 		}
@@ -172,11 +177,11 @@ func (r *Relay) write(ctx context.Context, request *wire.SharedWrite, writer *rp
 		request.Carries = false
 		return r.Own.receive(ctx, request, nil)
 	}
-	seats, over := r.board(request, flow{request.Table, admit.Of(ctx).InBackground()}, cells)
+	seats, beat := r.board(request, flow{request.Table, admit.Of(ctx).InBackground()}, cells)
 	cells.Reset()
 	blocks.Put(cells)
 	admit.Of(ctx).Pause()
-	<-over
+	beat.await(seats)
 	outcomes := r.answer(request, seats, writer)
 
 	refused := r.count(request.Shares, outcomes.Failures)
@@ -217,8 +222,8 @@ func notRefused(entryBytes []int, shares wire.Shares, refused []int) (rows, byte
 
 var blocks = sync.Pool{New: func() any { return new(block.Block) }}
 
-// board copies each share into its owner's next delivery. Most seats have their outcomes once over is closed.
-func (r *Relay) board(request *wire.SharedWrite, f flow, cells *block.Block) (seats []seat, over <-chan struct{}) {
+// board copies each share into its owner's next delivery. Most seats have their outcomes once the beat is over.
+func (r *Relay) board(request *wire.SharedWrite, f flow, cells *block.Block) (seats []seat, _ *beat) {
 	seats = make([]seat, len(request.Shares))
 
 	r.mu.Lock()

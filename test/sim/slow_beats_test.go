@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/terntables/tern/internal/rpc/wire"
+	"github.com/terntables/tern/internal/tabletserver/relay"
+	"github.com/terntables/tern/test/sim/world"
+)
+
+// countSteps counts those that match, until stop is called.
+func (st *stage) countSteps(matches func(world.Step) bool) (count *atomic.Int64, stop func()) {
+	count = new(atomic.Int64)
+	return count, st.Intercept(func(s world.Step) world.Fate {
+		if matches(s) {
+			count.Add(1)
+		}
+		return world.Proceed
+	})
+}
+
+// A share needs two messages from its owner, and five from its relay. It waits for no earlier delivery besides.
+func TestASlowMachineCostsABatchOnlyItsOwnRoundTrips(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow         func(*largeStage) *node
+		delay, limit time.Duration
+	}{
+		"an owner's": {func(st *largeStage) *node { return st.owners[0] }, 35 * time.Millisecond, 105 * time.Millisecond},
+		"a relay's":  {func(st *largeStage) *node { return st.relays[0] }, 20 * time.Millisecond, 180 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onLargeStage(t, func(st *largeStage) {
+				st.settleWriter()
+				defer st.slowMessages(c.slow(st), c.delay, string(relay.Deliver), "store.carry", string(wire.RelayWrite))()
+				results := st.steadily(13*time.Millisecond, 2*time.Second, serviceLimit, st.batchOf("", 1000, 1))
+				st.requireWithin(results, time.Second, c.limit)
+			})
+		})
+	}
+}
+
+// Shares that have not been sent can go to the tablets' next owner.
+func TestAnOwnerThatFallsSilentIsSentFewDeliveries(t *testing.T) {
+	for usual, most := range map[time.Duration]int64{0: 1, 15 * time.Millisecond: 8} {
+		t.Run(usual.String(), func(t *testing.T) {
+			onLargeStage(t, func(st *largeStage) {
+				owner := st.owners[0]
+				st.settleWriter()
+				defer st.slowMessages(owner, usual, string(relay.Deliver))()
+				st.steadily(5*time.Millisecond, time.Second, serviceLimit, st.batchOf("before", 1000, 1))
+				time.Sleep(time.Second / 4)
+				sent, stop := st.countSteps(func(s world.Step) bool {
+					return s.Begins && step(st.relays[0].Host, string(relay.Deliver), owner.Host)(s)
+				})
+				resume := owner.Pause()
+				time.AfterFunc(400*time.Millisecond, all(stop, resume))
+				st.requireWithin(st.steadily(5*time.Millisecond, 400*time.Millisecond, serviceLimit, st.batchOf("", 1000, 1)), 0, 2*time.Second)
+				if sent.Load() == 0 || sent.Load() > most {
+					t.Errorf("it was sent %d", sent.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestARelaySendsNoNewsOnlyAsASignOfLife(t *testing.T) {
+	onLargeStage(t, func(st *largeStage) {
+		st.settleWriter()
+		defer st.slowMessages(st.owners[0], 45*time.Millisecond, string(relay.Deliver))()
+		messages, stop := st.countSteps(step(st.relays[0].Host, string(wire.RelayWrite), st.host))
+		st.must(st.batchOf("", 1000, 1)(st.within(serviceLimit), 0))
+		if stop(); messages.Load() > 2 {
+			t.Errorf("one owner took 90 ms, and the writer had %d messages", messages.Load())
+		}
+	})
+}
+
+func TestABeatOfSlowOwnersHoldsUpNoWriteToAnother(t *testing.T) {
+	onLargeStage(t, func(st *largeStage) {
+		st.settleWriter()
+		defer toEach(st.relays[1:], func(n *node) func() { return st.slowMessages(n, 100*time.Millisecond, string(relay.Deliver)) })()
+		write := func(ctx context.Context, n int) error {
+			return put(ctx, st.writer, fmt.Sprint(string(rune('A'+n%4)), n), "v")
+		}
+		var own []result
+		for n, r := range st.steadily(time.Millisecond, 8*time.Millisecond, serviceLimit, write) {
+			if n%4 == 0 {
+				own = append(own, r)
+			}
+		}
+		st.requireWithin(own, 0, 55*time.Millisecond)
+	})
+}
