@@ -163,6 +163,8 @@ func (r *relays) wayTo(m *member, follows, now time.Time) (w way) {
 	}
 	switch {
 	case m.direct:
+	case now.Sub(m.wanted) >= r.patience() && r.client.pool.ShortOfCores(): // It is not the relays that are slow, and a call to each owner costs far more.
+		m.wanted = now
 	case now.Sub(m.wanted) >= r.patience():
 		m.direct = true
 	case (unsettled || missed && !now.Before(m.trialAt)) && !now.Before(r.nextTrial):

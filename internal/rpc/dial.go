@@ -112,7 +112,12 @@ type dialled struct {
 func (p *Pool) dialFor(wanted context.Context, addr, method string, q *queue, own chan<- dialled) {
 	defer p.leave(addr, q)
 	defer func() { <-q.turns }()
+	end, err := p.turns.take(wanted)
+	if err != nil {
+		return
+	}
 	c, err := p.dial(context.WithoutCancel(wanted), addr)
+	end()
 	if err != nil {
 		if p.mu.Lock(); q.failed.Err() == nil && !ofNode(method) {
 			p.redials.failed(addr, time.Now())

@@ -90,6 +90,10 @@ func hedgedAfter(ctx context.Context, waited time.Duration, dial func(context.Co
 	defer cancel()
 	second := make(chan net.Conn, 1)
 	redial := time.AfterFunc(pause, func() {
+		if tcpTurns.full() { // It is more likely the process that is late than the packet.
+			second <- nil
+			return
+		}
 		c, err := hedgedAfter(ctx, waited+pause, dial)
 		if second <- c; err == nil {
 			cancel()

@@ -18,6 +18,7 @@ const (
 // Pool makes calls. It dials on demand and closes connections that lie idle.
 type Pool struct {
 	network  Network
+	turns    *turns
 	greets   bool // See NewGatewayPool.
 	timeline atomic.Pointer[poolTimeline]
 
@@ -45,7 +46,10 @@ type idleConn struct {
 
 // NewPool returns a pool with no connections.
 func NewPool(network Network) *Pool {
-	return &Pool{network: network, idle: map[string][]idleConn{}, queues: map[string]*queue{}, endpoints: endpoints{byAddr: map[string]*endpoint{}}}
+	return &Pool{
+		network: network, turns: turnsOf(network),
+		idle: map[string][]idleConn{}, queues: map[string]*queue{}, endpoints: endpoints{byAddr: map[string]*endpoint{}},
+	}
 }
 
 // NewGatewayPool is NewPool for a gateway, which has admitted its callers by budgets of its own.

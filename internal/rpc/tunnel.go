@@ -135,7 +135,7 @@ func (p *Pool) dial(ctx context.Context, addr string) (c *conn, err error) {
 
 // lookIfDue tries another way to an address, in the background. It needs p.mu.
 func (p *Pool) lookIfDue(addr string, d *proxyRoute) {
-	if d.looking || time.Now().Before(d.due) {
+	if d.looking || time.Now().Before(d.due) || p.turns.full() {
 		return
 	}
 	d.looking = true
