@@ -81,3 +81,45 @@ func TestBugAnOrderToCompactMakesWayForSlowWrites(t *testing.T) {
 		}
 	})
 }
+
+// B1314.
+func TestBugTabletsThatGoIdleTogetherAreFlushedWithRests(t *testing.T) {
+	const tablets = 2048
+	onFakeClockWith(t, 30*time.Millisecond, clustertest.Options{Servers: 1}, func(t *testing.T, r *rig) {
+		ctx, table := t.Context(), r.create("t", cuts(tablets, 1)...)
+		fill := func(column string) {
+			var batch tern.Batch
+			for i := range tablets {
+				batch.Put(key(i), "f", []byte(column), 0, nil)
+			}
+			r.must(table.Write(ctx, &batch))
+		}
+		fill("a")
+		began := time.Now()
+		r.must(r.client.Flush(ctx, "t"))
+		flatOut := time.Since(began)
+		before, err := r.client.Tablets(ctx, "t")
+		r.must(err)
+		fill("b")
+		time.Sleep(55 * time.Second)
+		var first time.Time
+		for flushed := 0; flushed < tablets; {
+			now, err := r.client.Tablets(ctx, "t")
+			if r.must(err); time.Since(began) > 90*time.Second {
+				t.Fatalf("only %d idle tablets have been flushed", flushed)
+			}
+			flushed = 0
+			for i := range now {
+				if now[i].Bytes > before[i].Bytes {
+					flushed++
+				}
+			}
+			if flushed > 0 && first.IsZero() {
+				first = time.Now()
+			}
+		}
+		if took := time.Since(first); took < 3*flatOut/2 {
+			t.Errorf("an order flushed them in %v, and the idle ones took %v", flatOut, took)
+		}
+	})
+}
