@@ -42,17 +42,19 @@ func (s *fileSet) write(i int, lines string) {
 	testkit.Check(s, os.WriteFile(s.paths[i], []byte("id,time,v\n"+lines), 0o600))
 }
 
+func (s *fileSet) begin(string) (*Import, error) {
+	m, err := mapping.New("{id}", s.timeField, "f", s.times)
+	return &Import{
+		Job:      Job{Table: "t", Format: s.files.Format},
+		Readings: &Readings{Mapping: m}, Times: s.times, Timestamp: tern.ServerTime, MaxBad: s.maxBad,
+		OnNote: func(string) {}, OnBad: func(int64, int64, error) {},
+	}, err
+}
+
 func (s *fileSet) run() error {
 	s.failures, s.files.ProgressFile = "", FilesProgress(s.paths[0], "t")
 	fl := &Files{Job: s.files, Paths: s.paths, Force: s.force, OnFailure: func(_ string, why error) { s.failures += why.Error() }}
-	fl.Begin = func(string) (*Import, error) {
-		m, err := mapping.New("{id}", s.timeField, "f", s.times)
-		return &Import{
-			Job:      Job{Table: "t", Format: s.files.Format},
-			Readings: &Readings{Mapping: m}, Times: s.times, Timestamp: tern.ServerTime, MaxBad: s.maxBad,
-			OnNote: func(string) {}, OnBad: func(int64, int64, error) {},
-		}, err
-	}
+	fl.Begin = s.begin
 	fl.Judge = func(_ string, im *Import) error {
 		if im.BadLines.Load() > 0 {
 			return errors.New("it has bad lines")
@@ -259,6 +261,23 @@ func TestBugAFileThatHadOnlyReservedItsTimestampsStillWins(t *testing.T) {
 	s.write(0, "a,,0\nm,,0\n")
 	s.write(1, "m,,1\n")
 	testkit.Check(t, s.run())
+	testkit.Equal(t, "the newest value", s.newest("m"), "1")
+}
+
+// B1299. The second file's progress is that of a kill just before it reserved its timestamp, which the table has left free.
+func TestBugAFileThatHadOnlyChosenItsTimestampStillWins(t *testing.T) {
+	s := newFileSet(t, "a,,0\n", "")
+	s.timeField, s.paths = mapping.NoTime, append(s.paths, "missing")
+	im, err := s.begin("")
+	testkit.Check(t, err)
+	now, err := s.client.Time(t.Context())
+	testkit.Check(t, err)
+	saved := checkpoint{Version: checkpointVersion, Job: im.job(), Timestamp: now/1000*1000 - 1000, Run: 1}
+	s.mustFailWith("1 of 3 files")
+	testkit.Check(t, (&Job{ProgressFile: (&Files{Job: s.files}).progressOf(s.paths[1])}).save(saved))
+	s.write(0, "a,,0\nm,,0\n")
+	s.write(1, "m,,1\n")
+	s.mustFailWith("1 of 3 files")
 	testkit.Equal(t, "the newest value", s.newest("m"), "1")
 }
 

@@ -181,7 +181,7 @@ func (im *Import) Run(ctx context.Context, in io.Reader) error {
 	}
 	earlier.Began = cmp.Or(earlier.Began, im.clock.now())
 	im.keepTo(earlier.TableID)
-	if err := cmp.Or(im.checkDrops(ctx, &earlier), im.turn.resume(&earlier, im.mayChoose())); err != nil {
+	if err := cmp.Or(im.checkDrops(ctx, &earlier), im.turn.resume(&earlier, im.firstTimestamp(), im.mayChoose())); err != nil {
 		return err
 	}
 	reading, stopReading := outlast(ctx, readGrace)

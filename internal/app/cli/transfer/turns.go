@@ -54,13 +54,13 @@ func newTurn(earlier []*turn, run int, traces []trace, overtakes bool) *turn {
 	}
 }
 
-// resume begins a pass over the file, whose progress is c. The turn may be nil.
-func (t *turn) resume(c *checkpoint, chooses bool) (err error) {
+// resume begins a pass over the file, whose progress is c. If that has not begun, it gets the first timestamp, or its spare. The turn may be nil.
+func (t *turn) resume(c *checkpoint, first tern.Timestamp, chooses bool) (err error) {
 	if t == nil {
 		return nil
 	}
 	if c.Written = t.trace.extent; !c.isBegun() { // What it has written before, even with another text, is still in the table.
-		if c.Run = t.run; t.repair == nil {
+		if c.Run, c.Timestamp = t.run, first; t.repair == nil {
 			c.Written.Earliest = 0
 		}
 	}
