@@ -252,6 +252,8 @@ func (r *run) coldStart(ctx context.Context) error {
 		rise := newRise(started)
 		err = r.awaitServing(ctx, rise.note)
 		out.Started, out.Tablets, out.Servers = started, rise.ofTablets(), rise.ofServers()
+		r.result.ColdRecoveredS = report.Seconds(time.Since(started))
+		r.rig.Say("every tablet is said to be served, %v s after a cold start", r.result.ColdRecoveredS)
 		return err
 	}
 	var devices []int // The first of each tablet, in an order that keeps all servers busy.
@@ -260,7 +262,7 @@ func (r *run) coldStart(ctx context.Context) error {
 	}
 	rand.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
 	stages := []scenario.Job{
-		stage("is said to be served", &r.result.ColdRecoveredS, restart),
+		stage("is served, and all generators have learned of it", new(report.Figure), restart),
 		stage("has taken a write", &r.result.ColdWrittenS, func(ctx context.Context) error { return r.touch(ctx, devices) }),
 		stage("has answered a read", &r.result.ColdStartS, func(ctx context.Context) error {
 			return parallel.Try(ctx, max(coldProbesAtOnce/r.perWriter(), 1), devices, func(ctx context.Context, device int) error {
