@@ -424,16 +424,11 @@ func (t *Table) route(ctx context.Context, m *locate.Map, servers []*locate.Serv
 	if len(unsure) == 0 {
 		return nil
 	}
-	if m.Follow(unsure, row) {
-		if unsure = m.Route(servers, row); len(unsure) == 0 {
-			return nil
-		}
+	unsure, awaited := t.client.relays.followRecoveries(ctx, m, servers, unsure, row)
+	if len(unsure)+len(awaited) == 0 {
+		return nil
 	}
-	awaited := t.client.relays.recovering(ctx, m, servers, unsure)
-	if m.Follow(unsure, row) {
-		unsure = m.Route(servers, row)
-	}
-	err := m.FindAll(ctx, slices.DeleteFunc(unsure, func(i int) bool { return awaited[servers[i]] }), row)
+	err := m.FindAll(ctx, unsure, row)
 	if errs.Is(err, errs.NotFound) {
 		clear(servers)
 		return t.unlessDropped(m, err)

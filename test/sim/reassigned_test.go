@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -99,6 +100,37 @@ func TestAWideWriterFollowsARecoveryWithoutTheCatalog(t *testing.T) {
 					}
 					st.expectSpread(victim.Name)
 				}
+			})
+		})
+	}
+}
+
+// Every server is back at its address, with other tablets.
+func TestAWideWriterNeedsNoLookUpAfterAColdStart(t *testing.T) {
+	for _, pause := range []time.Duration{0, 2 * time.Minute} {
+		t.Run(pause.String(), func(t *testing.T) {
+			onSpreadStage(t, func(st *largeStage) {
+				if pause == 0 { // It writes during the recovery.
+					defer st.slowMessages(st.master, time.Second, string(control.Open))()
+				}
+				var restarts []func()
+				for _, n := range st.servers {
+					restarts = append(restarts, n.kill())
+				}
+				all(restarts...)()
+				time.Sleep(pause)
+				st.eventually(serviceLimit, func(ctx context.Context) error {
+					servers, err := st.registry.Servers(ctx)
+					if len(servers) != len(st.servers) {
+						return errors.New("some servers are away")
+					}
+					return err
+				})
+				time.Sleep(500 * time.Millisecond)
+				if lookUps := st.lookUpsOf(func() { st.writeSpread("after") }); lookUps > 0 {
+					t.Errorf("the write made %d look-ups", lookUps)
+				}
+				st.expectSpread("after")
 			})
 		})
 	}

@@ -179,7 +179,7 @@ func (m *Map) doubt(at Place, server *Server, every time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if e := m.tree.at(m.tree.findPlace(at)); m.servers[e.server] == server && e.checked > 0 && !m.directory.clock.within(e.checked, every) {
-		e.checked, e.refused = 0, true
+		e.checked, e.refused = -e.checked, true
 	}
 }
 

@@ -10,9 +10,10 @@ import (
 
 // reassignment is a wire.Reassignment. It is applied to each entry when that is next wanted: a zone has 400,000, and a batch needs 300.
 type reassignment struct {
-	keys keys.Range
-	to   uint32
-	at   moment // It says nothing of an entry that was looked up later.
+	keys   keys.Range
+	to     uint32
+	at     moment
+	before moment // It says nothing of an entry that was looked up since.
 }
 
 // Reassigned takes in where the tablets of dead servers have gone, oldest first.
@@ -21,11 +22,12 @@ func (m *Map) Reassigned(all []wire.Reassignment) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, r := range all {
-		if r.Table != m.table || r.Range.Empty() || r.To == "" || r.Age < 0 {
+		if r.Table != m.table || r.Range.Empty() || r.To == "" || r.Age < 0 || r.Margin < 0 {
 			continue
 		}
 		from, at := m.directory.ServerAt(r.From), now-moment(r.Age)
-		for was := from.doubted.Load(); was < int64(at) && !from.doubted.CompareAndSwap(was, int64(at)); {
+		before := at - moment(r.Margin)
+		for was := from.doubted.Load(); was < int64(before) && !from.doubted.CompareAndSwap(was, int64(before)); {
 			was = from.doubted.Load()
 		}
 		if m.reassigned == nil {
@@ -37,7 +39,7 @@ func (m *Map) Reassigned(all []wire.Reassignment) {
 		for end < len(list) && list[end].keys.Overlaps(r.Range) {
 			end++
 		}
-		m.reassigned[from.number] = slices.Replace(list, first, end, reassignment{r.Range, m.numberOf(m.directory.ServerAt(r.To)), at})
+		m.reassigned[from.number] = slices.Replace(list, first, end, reassignment{r.Range, m.numberOf(m.directory.ServerAt(r.To)), at, before})
 	}
 }
 
@@ -75,7 +77,7 @@ func (m *Map) follow(places int, place func(i int) Place) (changed bool) {
 func (m *Map) reassignmentOf(s spot) *reassignment {
 	e, start := m.tree.at(s), m.tree.start(s)
 	list := m.reassigned[e.server]
-	if i := firstEndingAfter(list, start); i < len(list) && list[i].keys.Contains(start) && e.checked > 0 && e.checked < list[i].at {
+	if i := firstEndingAfter(list, start); i < len(list) && list[i].keys.Contains(start) && max(e.checked, -e.checked) < list[i].before {
 		return &list[i]
 	}
 	return nil

@@ -13,7 +13,7 @@ const maxPageEntries = 512
 // entry is a tablet, or a hole where the tablets are not known. It ends where
 // the next entry starts. It has no pointer, so that a million cost the garbage collector nothing.
 type entry struct {
-	checked moment // When the look-up that gave it began; zero if it is in doubt.
+	checked moment // When the look-up that gave it began. It is negated once the server has refused it.
 	epoch   uint64
 	server  uint32 // Its number. Zero in a hole, and in a tablet that has no owner.
 	keyEnd  uint32 // Where its first key ends in its page's keys.

@@ -26,6 +26,7 @@ type Reply struct {
 	Reassignments []wire.Reassignment
 	Next          uint64
 	Recovered     []string // Of Request.Departed.
+	Restarted     []string // The servers that run again, while others have yet to serve the tablets that they had.
 }
 
 const (
@@ -51,6 +52,7 @@ type Copy struct {
 	mu        sync.Mutex // Guards the fields below.
 	heard     time.Time
 	recovered []string // Sorted.
+	restarted []string
 }
 
 // Answer answers wire.Reassigned.
@@ -61,7 +63,7 @@ func (c *Copy) Answer(ctx context.Context, request *wire.ReassignedRequest) (*wi
 		return nil, ctx.Err()
 	}
 	c.mu.Lock()
-	heard, recovered := c.heard, c.recovered // Before the log is read.
+	heard, recovered, restarted := c.heard, c.recovered, c.restarted // Before the log is read.
 	c.mu.Unlock()
 	reply := new(wire.ReassignedReply)
 	if time.Since(heard) < unheardAfter {
@@ -69,8 +71,11 @@ func (c *Copy) Answer(ctx context.Context, request *wire.ReassignedRequest) (*wi
 			_, found := slices.BinarySearch(recovered, addr)
 			return found
 		})
+		reply.Recovering = append(reply.Recovering, restarted...)
 	}
-	reply.Reassignments, reply.Next = c.log.Since(request.Next, request.Table)
+	if reply.Next = request.Next; !heard.IsZero() { // Until then its numbers are not the leader's.
+		reply.Reassignments, reply.Next = c.log.Since(request.Next, request.Table)
+	}
 	return reply, nil
 }
 
@@ -85,9 +90,9 @@ func (c *Copy) fetch() {
 		return
 	}
 	c.next = reply.Next
-	c.log.Add(reply.Reassignments...)
+	c.log.follow(reply.Reassignments, reply.Next)
 	slices.Sort(reply.Recovered)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.heard, c.recovered = c.asked, reply.Recovered
+	c.heard, c.recovered, c.restarted = c.asked, reply.Recovered, reply.Restarted
 }

@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// keptFor is as long as a recovery may take.
-	keptFor = time.Minute
-	// maxBytes bounds a Log, and so a reply. A reassignment counts for entryBytes besides its keys. A zone of 200 servers makes about 3,000.
+	// keptFor is for the writers that come back some time after the cluster has.
+	keptFor = 10 * time.Minute
+	// mostAhead tells a number that a Copy has yet to reach from one of another leader.
+	mostAhead = 1 << 32
+	// maxBytes bounds a Log, and so a reply. A reassignment counts for entryBytes besides its keys. A cold start of 600 servers makes about 9,000.
 	maxBytes, entryBytes = 2 << 20, 96
 )
 
@@ -40,6 +42,20 @@ func (e *entry) size() int { return entryBytes + len(e.Range.Start) + len(e.Rang
 func (l *Log) Add(all ...wire.Reassignment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.add(all)
+}
+
+// follow takes what another log's Since has returned, with its numbers. So a writer can ask any copy for what it has missed.
+func (l *Log) follow(all []wire.Reassignment, next uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if first := next - uint64(len(all)); first != l.next {
+		l.entries, l.bytes, l.next = nil, 0, first
+	}
+	l.add(all)
+}
+
+func (l *Log) add(all []wire.Reassignment) {
 	now := time.Now()
 	l.tidy(now)
 	for _, r := range all {
@@ -65,6 +81,9 @@ func (l *Log) Since(number uint64, table ids.Table) (found []wire.Reassignment, 
 	defer l.mu.Unlock()
 	now := time.Now()
 	l.tidy(now)
+	if number > l.next && number-l.next < mostAhead {
+		return nil, number
+	}
 	missed := l.entries
 	if number <= l.next && l.next-number < uint64(len(missed)) {
 		missed = missed[len(missed)-int(l.next-number):]

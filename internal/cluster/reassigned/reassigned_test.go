@@ -29,13 +29,46 @@ func TestALogGivesWhatWasMissedOfOneTableWithItsAge(t *testing.T) {
 		}
 		time.Sleep(keptFor)
 		if found, _ := log.Since(0, 0); len(found) != 1 {
-			t.Errorf("a minute later: %v", found)
+			t.Errorf("much later: %v", found)
 		}
 		large := wire.Reassignment{Table: 2, Range: keys.Range{Start: make([]byte, maxBytes/4)}}
 		log.Add(slices.Repeat([]wire.Reassignment{large}, 10)...)
 		if found, _ := log.Since(0, 0); len(found) != 3 {
 			t.Errorf("it keeps %d of a quarter of its bytes each", len(found))
 		}
+	})
+}
+
+func TestCopiesShareTheLeadersNumbers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := new(Log)
+		ask := func(_ context.Context, request *Request) (*Reply, error) {
+			found, next := leader.Since(request.Next, 0)
+			return &Reply{Reassignments: found, Next: next}, nil
+		}
+		none := func() []string { return nil }
+		one, other := &Copy{Ask: ask, Departed: none}, &Copy{Ask: ask, Departed: none}
+		var next uint64
+		expect := func(from *Copy, news int) {
+			t.Helper()
+			reply, err := from.Answer(t.Context(), &wire.ReassignedRequest{Table: 2, Next: next})
+			if err != nil || len(reply.Reassignments) != news {
+				t.Fatalf("got %v, %v, and want %d", reply, err, news)
+			}
+			next = reply.Next
+		}
+		leader.Add(wire.Reassignment{Table: 2})
+		expect(one, 1)
+		leader.Add(wire.Reassignment{Table: 2})
+		expect(other, 1)
+		expect(one, 0) // It lags.
+		time.Sleep(fetchEvery)
+		expect(one, 0)
+		leader = new(Log)
+		leader.Add(wire.Reassignment{Table: 2})
+		time.Sleep(fetchEvery)
+		expect(one, 1)
+		expect(other, 0)
 	})
 }
 

@@ -1,11 +1,12 @@
 package assign
 
 import (
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/terntables/tern/internal/base/ids"
 	"github.com/terntables/tern/internal/cluster/reassigned"
+	"github.com/terntables/tern/internal/master/servermgr"
 	"github.com/terntables/tern/internal/meta/catalog"
 	"github.com/terntables/tern/internal/rpc/wire"
 )
@@ -23,7 +24,7 @@ type recoveries struct {
 }
 
 // begin notes a worker's share, which was dealt so many rows in a run. end must follow.
-func (r *recoveries) begin(share []catalog.Outline, run int, worker string) (end func(served bool)) {
+func (r *recoveries) begin(share []catalog.Outline, run int, worker string) (end func(served bool, running []*servermgr.Member)) {
 	var all []wire.Reassignment
 	for i := range share {
 		switch row := &share[i]; {
@@ -35,7 +36,17 @@ func (r *recoveries) begin(share []catalog.Outline, run int, worker string) (end
 		}
 	}
 	r.count(all, 1)
-	return func(served bool) {
+	dealt := time.Now()
+	return func(served bool, running []*servermgr.Member) {
+		runs := map[string]bool{}
+		for _, m := range running {
+			runs[m.Addr] = true
+		}
+		for i := range all {
+			if runs[all[i].From] {
+				all[i].Margin = time.Since(dealt)
+			}
+		}
 		if served {
 			r.log.Add(all...)
 		}
@@ -58,12 +69,24 @@ func (r *recoveries) count(all []wire.Reassignment, change int) {
 
 // Reassigned answers reassigned.Fetch.
 func (a *Assigner) Reassigned(request *reassigned.Request) *reassigned.Reply {
-	r, reply := &a.recoveries, new(reassigned.Reply)
-	if owners := a.census.Load().owners; owners != nil {
-		r.mu.Lock()
-		reply.Recovered = slices.DeleteFunc(request.Departed, func(addr string) bool { return owners[addr] || r.pending[addr] > 0 })
-		r.mu.Unlock()
+	return a.recoveries.answer(request, a.census.Load(), a.serverMgr.All())
+}
+
+func (r *recoveries) answer(request *reassigned.Request, last *census, running []*servermgr.Member) *reassigned.Reply {
+	reply, searched := new(reassigned.Reply), last.owners != nil
+	r.mu.Lock()
+	for _, addr := range request.Departed {
+		if _, owns := last.owners[addr]; searched && !owns && r.pending[addr] == 0 {
+			reply.Recovered = append(reply.Recovered, addr)
+		}
 	}
-	reply.Reassignments, reply.Next = r.log.Since(request.Next, 0) // Last, so that it has all of those.
+	for _, m := range running {
+		// After a cold start no search has ended, and no server has any tablets.
+		if owner, owns := last.owners[m.Addr]; owns && owner != m.Incarnation || r.pending[m.Addr] > 0 || !searched && m.Answering() && m.DataTablets() == 0 {
+			reply.Restarted = append(reply.Restarted, m.Addr)
+		}
+	}
+	r.mu.Unlock()
+	reply.Reassignments, reply.Next = r.log.Since(request.Next, 0) // Last, so that it has all of the recovered.
 	return reply
 }

@@ -18,10 +18,10 @@ func TestARunOfOneTableAndOwnerIsOneReassignmentOnceItIsServed(t *testing.T) {
 		row.Table, row.Range, row.Owner.Addr = table, keys.Range{Start: []byte{'a' + byte(2*i)}, End: []byte{'b' + byte(2*i)}}, "dead"
 		share = append(share, row)
 	}
-	a := new(Assigner)
+	r, last := new(recoveries), new(census)
 	expect := func(recovered int, want ...string) {
 		t.Helper()
-		reply := a.Reassigned(&reassigned.Request{Departed: []string{"dead"}})
+		reply := r.answer(&reassigned.Request{Departed: []string{"dead"}}, last, nil)
 		var got []string
 		for _, r := range reply.Reassignments {
 			got = append(got, fmt.Sprintf("%d %s-%s %s", r.Table, r.Range.Start, r.Range.End, r.To))
@@ -30,14 +30,13 @@ func TestARunOfOneTableAndOwnerIsOneReassignmentOnceItIsServed(t *testing.T) {
 			t.Errorf("%v are recovered, with %q", reply.Recovered, got)
 		}
 	}
-	a.census.Store(new(census))
 	expect(0)
-	a.census.Store(&census{owners: map[string]bool{"dead": true}})
-	a.recoveries.begin(share, 3, "failed")(false)
+	last.owners = map[string]ids.Incarnation{"dead": 1}
+	r.begin(share, 3, "failed")(false, nil)
 	expect(0)
-	end := a.recoveries.begin(share, 3, "worker")
-	a.census.Store(&census{owners: map[string]bool{}}) // It has claimed them.
+	end := r.begin(share, 3, "worker")
+	clear(last.owners) // It has claimed them.
 	expect(0)
-	end(true)
+	end(true, nil)
 	expect(1, "2 a-f worker", "2 g-h worker", "3 i-l worker")
 }
