@@ -14,7 +14,7 @@ A file is named too if its bounds overlap those of an earlier one that is left t
 
 ## Test
 
-`transfer.TestBugAfterADropTheFilesThatABlockedOneOverlapsAreNamedToo`, and the script that showed it.
+`transfer.TestBugAfterADropTheFilesAfterABlockedOneAreNamedToo`, and the script that showed it.
 
 ## Cost
 

@@ -60,15 +60,6 @@ type trace struct {
 // isListedAfter reports whether the file's list has all that it has written after some run.
 func (x *trace) isListedAfter(run int) bool { return x.Listed > 0 && x.Listed <= run+1 }
 
-// wouldOutrank reports whether a file could replace or hide the cells of a later one, if it were written now.
-func (x *trace) wouldOutrank(y *extent) bool {
-	again := trace{extent: x.extent, run: 1}
-	if again.Reserved = 0; x.Chosen {
-		again.Reserved = 1
-	}
-	return again.outranks(y, cellRuns{})
-}
-
 // outranks reports whether a file may have replaced or hidden the cells of a later one, which wins up to some runs.
 func (x *trace) outranks(y *extent, after cellRuns) bool {
 	newer := x.run > after.written && y.Chosen && x.Reserved > after.reserved

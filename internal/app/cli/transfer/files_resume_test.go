@@ -282,14 +282,25 @@ func TestBugAFileThatHadOnlyChosenItsTimestampStillWins(t *testing.T) {
 }
 
 // B1293. The user is told to import the second file by itself, which would replace the third's cell.
-func TestBugAfterADropTheFilesThatABlockedOneOverlapsAreNamedToo(t *testing.T) {
+func TestBugAfterADropTheFilesAfterABlockedOneAreNamedToo(t *testing.T) {
 	s := newFileSet(t, "a,1,2,3,4\n", "b,1800000000s,1\nc,1800000000s,1\n", "c,1800000000s,2\n", "d,1800000000s,3\n")
 	s.mustFailWith("bad lines")
 	testkit.Check(t, s.client.DropRows(t.Context(), "t", tern.Prefix([]byte("x"))))
 	s.write(0, "b,1800000000s,0\n")
 	s.force = true
-	s.mustFailWith("2 of 4 files")
-	testkit.Equal(t, "what is said of them", s.failures, errOvertakenAndDropped.Error()+errAfterBlocked.Error())
+	s.mustFailWith("3 of 4 files")
+	testkit.Equal(t, "what is said of them", s.failures, errOvertakenAndDropped.Error()+errAfterBlocked.Error()+errAfterBlocked.Error())
+}
+
+// B1350. The mended line's key is beyond all that the first file has written.
+func TestBugAFileThatHasTheCellOfAMendedLineIsNamedAfterADrop(t *testing.T) {
+	s := newFileSet(t, "a,1800000000s,0\nm,1,2,3,4\n", "m,1800000000s,1\n")
+	s.mustFailWith("bad lines")
+	testkit.Check(t, s.client.DropRows(t.Context(), "t", tern.Prefix([]byte("a"))))
+	s.write(0, "a,1800000000s,0\nm,1800000000s,0\n")
+	s.force = true
+	s.mustFailWith("2 of 2 files")
+	testkit.Equal(t, "whether the second is named", strings.HasSuffix(s.failures, errAfterBlocked.Error()), true)
 }
 
 // As after a run of Tern 0.2.0, which kept no lists.

@@ -84,7 +84,8 @@ func (fl *Files) repairIfOvertaken(ctx context.Context, path string, file *os.Fi
 	if err := t.awaitAll(ctx); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(t.before, func(other trace) bool { return other.isBlocked && other.wouldOutrank(&t.listed.Written) }) {
+	// A blocked file's bounds are only of what it has written, and its text may have more.
+	if t.listed.Written.First != nil && slices.ContainsFunc(t.before, func(other trace) bool { return other.isBlocked }) {
 		t.trace.isBlocked = true
 		return errAfterBlocked
 	}
