@@ -31,6 +31,7 @@ type call struct {
 	cancel  context.CancelFunc // Nil if there is one part.
 	attempt *late.Attempt      // The latest. Nil until there is one.
 	left    []span             // The entries of the parts that have been abandoned.
+	prompt  int                // How many of its shares were applied within slowShare.
 }
 
 // span is some adjacent entries of a call.

@@ -20,6 +20,8 @@ const (
 	learnTimeout = 200 * time.Millisecond
 	// A relay whose readings take longer than promptRead is of no use, since shares would run out on their way.
 	promptRead = 300 * time.Millisecond
+	// A reading was held up if it lags an earlier one by more than heldUp.
+	heldUp = 100 * time.Millisecond
 	// readEvery is well within the time for which a reading can be used.
 	readEvery = 20 * time.Second
 )
@@ -190,11 +192,7 @@ func (r *relays) install(relay *member, readings *wire.Readings) (up bool) {
 		if m.sender.Settle(heard); !slices.Contains(m.reachedBy, relay) || settled != m.sender.Settled() {
 			r.tell()
 		}
-		if m.heard == nil || m.heard.BootID != heard.BootID || m.heard.AssignmentEpoch <= heard.AssignmentEpoch {
-			m.heard = heard
-		} else {
-			m.heard = heard.WithEpoch(m.heard.AssignmentEpoch)
-		}
+		m.heard = better(m.heard, heard)
 		reached[m] = true
 	}
 	up = len(reached) > 0 && 2*len(reached) >= len(readings.Members)
@@ -212,6 +210,19 @@ func (r *relays) install(relay *member, readings *wire.Readings) (up bool) {
 		}
 	}
 	return up
+}
+
+// better returns the reading to go by, given one that may be nil and one that has just come.
+// A share's terms lose the time that their reading was on its way, so one that was held up replaces none that can still be used.
+func better(had, heard *late.Heard) *late.Heard {
+	if had == nil || had.BootID != heard.BootID {
+		return heard
+	}
+	epoch, now := max(had.AssignmentEpoch, heard.AssignmentEpoch), heard.At()
+	if lag := had.By(now).Elapsed - heard.Elapsed; lag > heldUp && lag < late.RelayWindow && had.Usable(now.Add(relayTimeout)) {
+		return had.WithEpoch(epoch)
+	}
+	return heard.WithEpoch(epoch)
 }
 
 func (m *member) missedBy(relay *member) {

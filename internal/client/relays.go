@@ -88,6 +88,7 @@ type relayState struct {
 	up       bool      // It has given readings promptly, and has not failed a call since.
 	readAt   time.Time // When it gave them.
 	stale    bool      // New ones may cure a refusal.
+	promptAt time.Time // When it was last seen to pass shares on promptly. Only shares that are in trouble look at that.
 	writers  int
 	awaited  []string // The members that shares have wanted of it since it was last asked.
 	asked    bool     // It was then asked to wait for some.

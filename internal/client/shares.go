@@ -220,7 +220,7 @@ func (x *exchange) fellSilent() {
 
 // hear acts on the answers that are new. Unless rest is nil, it is the answer to all the shares that have none.
 func (x *exchange) hear(answer *wire.ShareOutcomes, rest error) {
-	c, failures := x.call, answer.Failures
+	c, failures, now := x.call, answer.Failures, time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var open []int
@@ -236,7 +236,7 @@ func (x *exchange) hear(answer *wire.ShareOutcomes, rest error) {
 		switch {
 		case n < len(answer.Logged) && answer.Logged[n].Position != 0:
 			c.queue.client.directory.Wrote(answer.Logged[n])
-			c.queue.client.relays.noteApplied(p)
+			c.queue.client.relays.noteApplied(p, now)
 			c.finishShare(i, nil, nil)
 			continue
 		case failure != nil && failure.Error != nil:

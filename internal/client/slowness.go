@@ -12,9 +12,11 @@ import (
 const (
 	// A share that comes to nothing after slowShare was too slow. One that does so sooner has not lacked time.
 	slowShare = late.RelayWindow / 2
-	// The first bypass through another relay is short, since one stall of an owner may send all writers there.
-	// The first straight to the owner leaves time to clear the backlog that the wait has made.
-	firstRelayBypass, firstDirectBypass = time.Second, 2 * leastPatience
+	// setbacksForgiven is how many of one owner's shares may be too slow before its relay is blamed, though others are not.
+	setbacksForgiven = 2
+	// The first bypass straight to the owner leaves time to clear the backlog that the wait has made.
+	// The first through another relay lasts for the client's gap, as long as it leaves a relay that has been silent.
+	firstDirectBypass = 2 * leastPatience
 	// A bypass that is needed again within leastPatience of the last lasts bypassGrowth times as long, up to longestBypass.
 	bypassGrowth, longestBypass = 4, time.Minute
 )
@@ -70,11 +72,15 @@ func (s *slowness) prolong(now time.Time) {
 }
 
 // tooSlow counts a share. Shares go direct once the spell has outlasted the client's patience.
-func (s *slowness) tooSlow(relay *member, now time.Time, patience time.Duration) {
-	s.relay = relay
-	s.elsewhere.begin(now, firstRelayBypass)
+//
+// A relay that serves its other owners promptly is not left at once. The next would most likely find the owner as slow, and have no connections to it.
+func (s *slowness) tooSlow(relay *member, now time.Time, gap, patience time.Duration) {
 	if !s.inSpell(now) {
 		s.excess, s.due = 0, now.Add(patience)
+	}
+	if now.Sub(relay.relay.promptAt) >= gap || s.excess >= setbacksForgiven && !s.elsewhere.lasts(now) {
+		s.relay = relay
+		s.elsewhere.begin(now, gap)
 	}
 	if s.excess, s.still = s.excess+1, now; !now.Before(s.due) {
 		s.direct.begin(now, firstDirectBypass)
@@ -87,16 +93,26 @@ func (r *relays) noteSetback(p *part) {
 	if p.via.setBack = true; first && now.Sub(p.via.sent) >= slowShare {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.memberAt(p.server).slowness.tooSlow(r.memberAt(p.via.relay), now, r.patience())
+		relay := r.memberAt(p.via.relay)
+		if 2*p.call.prompt >= len(p.call.parts) {
+			relay.relay.promptAt = now
+		}
+		r.memberAt(p.server).slowness.tooSlow(relay, now, r.gap(), r.patience())
 	}
 }
 
 // noteApplied needs the lock of the share's call.
-func (r *relays) noteApplied(p *part) {
+func (r *relays) noteApplied(p *part, now time.Time) {
+	prompt := now.Sub(p.via.sent) < slowShare
+	if prompt {
+		p.call.prompt++
+	}
 	if p.via.inSpell && !p.via.setBack {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		s := &r.memberAt(p.server).slowness
-		s.excess = max(s.excess-1, 0)
+		if s.excess = max(s.excess-1, 0); prompt {
+			r.memberAt(p.via.relay).relay.promptAt = now
+		}
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -94,4 +95,46 @@ func TestABeatOfSlowOwnersHoldsUpNoWriteToAnother(t *testing.T) {
 		}
 		st.requireWithin(own, 0, 55*time.Millisecond)
 	})
+}
+
+// B1300. The writers are few of a crowd, which is slow to go direct.
+func TestBugOwnersWhosePacketsAreLateStarveACrowd(t *testing.T) {
+	for name, c := range map[string]struct {
+		stores int
+		limit  time.Duration
+	}{"alone": {0, 2 * time.Second}, "beside a storage node": {1, 4 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			onLargeStage(t, func(st *largeStage) {
+				const interval, writers = 25 * time.Millisecond, 40
+				defer st.crowdAt(st.relays[0], 2000)()
+				defer st.crowdAt(st.relays[1], 2000)()
+				batch := st.inTurn(writers)
+				machine := slices.Concat(st.owners[:2], st.stores[:c.stores])
+				time.AfterFunc(time.Second, func() {
+					time.AfterFunc(10*time.Second, toEach(machine, func(n *node) func() { return n.DelaySending(200 * time.Millisecond) }))
+				})
+				var results []result
+				calls := st.callsOf(func() { results = st.steadily(interval, 13*time.Second, serviceLimit, batch) })
+				st.requireWithin(results, 0, c.limit)
+				st.requireWithin(results, 5*time.Second, 2*time.Second)
+				st.requireWithin(results, 12*time.Second, 100*time.Millisecond)
+				if calls[string(wire.Write)] > 0 {
+					t.Errorf("writers turned to the owners: %v", calls)
+				}
+			})
+		})
+	}
+}
+
+// inTurn returns a batchOf that so many new writers take turns at. Each has written once.
+func (st *largeStage) inTurn(writers int) func(context.Context, int) error {
+	batches := make([]func(context.Context, int) error, writers)
+	for i := range batches {
+		writer, err := st.connectRelaying(st.within(serviceLimit), 1)
+		st.must(err)
+		own := largeStage{stage: st.stage, writer: writer}
+		st.must(own.writeAll("f", "first"))
+		batches[i] = own.batchOf("", 1000, 1)
+	}
+	return func(ctx context.Context, n int) error { return batches[n%writers](ctx, n) }
 }

@@ -143,14 +143,8 @@ func TestBugSlowLogsStarveWritersThatWriteSeldom(t *testing.T) {
 		t.Run(delay.String(), func(t *testing.T) {
 			onLargeStage(t, func(st *largeStage) {
 				const interval, writers = 50 * time.Millisecond, 60
-				batches, first := make([]func(context.Context, int) error, writers), len(st.clients)
-				for i := range batches {
-					writer, err := st.connectRelaying(st.within(serviceLimit), 1)
-					st.must(err)
-					own := largeStage{stage: st.stage, writer: writer}
-					st.must(own.writeAll("f", "first"))
-					batches[i] = own.batchOf("", 1000, 1)
-				}
+				first := len(st.clients)
+				batch := st.inTurn(writers)
 				hosts := st.clients[first:]
 				stop := st.Intercept(func(s world.Step) world.Fate {
 					if slices.Contains(hosts, s.Host) && (s.What == string(wire.Write) || s.What == string(wire.RelayWrite) && s.To != st.relays[0].Host) {
@@ -159,7 +153,7 @@ func TestBugSlowLogsStarveWritersThatWriteSeldom(t *testing.T) {
 					return world.Proceed
 				})
 				mend := toEach(st.stores, func(n *node) func() { return n.DelaySending(delay) })
-				results := st.steadily(interval, 2*writers*interval, 4*time.Second, func(ctx context.Context, n int) error { return batches[n%writers](ctx, n) })
+				results := st.steadily(interval, 2*writers*interval, 4*time.Second, batch)
 				all(mend, stop)()
 				st.requireWithin(results, 0, 2*delay+1250*time.Millisecond) // A share and its last copy each wait for a delivery, and the log may roll.
 				var rows []string

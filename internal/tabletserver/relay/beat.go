@@ -1,13 +1,11 @@
 package relay
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/terntables/tern/internal/model/block"
-	"github.com/terntables/tern/internal/rpc/late"
 )
 
 const (
@@ -136,6 +134,7 @@ func (r *Relay) beat() {
 // isFree reports whether a member may be sent another delivery of a flow. It needs Relay.mu.
 //
 // Where beats may overlap, deliveries that are merely slow, as the member's last ones were, keep none waiting: that would double a share's time.
+// They are spaced evenly.
 // One that is overdue does, since its owner may have died, and all that is sent there would be unknown.
 func (m *member) isFree(f flow, now time.Time, overlap bool) bool {
 	inFlight := 0
@@ -143,7 +142,8 @@ func (m *member) isFree(f flow, now time.Time, overlap bool) bool {
 		if d.flow != f || d.sentAt.IsZero() {
 			continue
 		}
-		if inFlight++; inFlight == mostInFlight || !overlap || d.sentAt.Equal(now) || now.Sub(d.sentAt) >= 2*m.lately {
+		age := now.Sub(d.sentAt)
+		if inFlight++; inFlight == mostInFlight || !overlap || age <= m.lately/mostInFlight || age >= 2*m.lately {
 			return false
 		}
 	}
@@ -171,13 +171,10 @@ func (r *Relay) takeDue() (due []*delivery) {
 func (r *Relay) send(due []*delivery) {
 	began, left := time.Now(), len(due)
 	half, all := make(chan struct{}), make(chan struct{})
-	// The calls have no deadline, which would keep an owner from seeing its write through.
-	ctx, cancel := context.WithCancel(r.ctx)
-	patience := time.AfterFunc(late.RelayWindow, cancel)
 	c := &carrier{relay: r, expected: len(due)}
 	for _, d := range due {
 		go func() {
-			receipt := r.deliver(ctx, d, c)
+			receipt := r.deliver(d, c)
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			if !receipt.declined() {
@@ -200,8 +197,6 @@ func (r *Relay) send(due []*delivery) {
 			}
 			if left == 0 {
 				close(all)
-				patience.Stop()
-				cancel()
 			}
 		}()
 	}

@@ -104,52 +104,78 @@ func (d *delivery) end(receipt *Receipt) {
 }
 
 // deliver makes the one attempt at a delivery.
-func (r *Relay) deliver(ctx context.Context, d *delivery, c *carrier) *Receipt {
+func (r *Relay) deliver(d *delivery, c *carrier) *Receipt {
 	request := wire.SharedWrite{
 		Table: d.table, Cells: d.cells.Encode(nil, block.Fast), Entries: d.entries, Shares: d.shares, Sums: d.sums, Carries: true, NextMove: d.to.nextMove.Load(),
 	}
 	d.cells.Reset()
 	blocks.Put(d.cells)
 	d.cells = nil
-	if d.background {
-		ctx = admit.Background(ctx)
-	}
-	receipt, err := r.exchange(ctx, d.to.addr, &request, c)
+	receipt, err := r.exchange(d, &request, c)
 	if err != nil {
 		return receiptOf(err, len(d.shares))
 	}
 	return receipt
 }
 
-// exchange is Deliver.Call, and carries the owner's record if it is asked to.
-func (r *Relay) exchange(ctx context.Context, addr string, request *wire.SharedWrite, c *carrier) (*Receipt, error) {
-	began := time.Now()
-	call, err := carryingDeliver.Open(ctx, r.Pool, addr, request)
+// exchange is Deliver.Call, and carries the owner's record if it is asked to. It gives the owner up after a silence of late.RelayWindow.
+// If the owner is far, a new connection costs the next shares much of their time. So this one is kept if it can be.
+func (r *Relay) exchange(d *delivery, request *wire.SharedWrite, c *carrier) (*Receipt, error) {
+	ctx, cancel := context.WithCancel(r.ctx) // A deadline would keep the owner from seeing its write through.
+	if d.background {
+		ctx = admit.Background(ctx)
+	}
+	began, silence := time.Now(), time.AfterFunc(late.RelayWindow, cancel)
+	call, err := carryingDeliver.Open(ctx, r.Pool, d.to.addr, request)
+	end := func() {
+		if silence.Stop(); call != nil {
+			call.Close()
+		}
+		cancel()
+	}
 	if err != nil {
+		end()
 		c.add(nil)
 		return nil, err
 	}
-	defer call.Close()
+	message, err := awaitReceipt(call, c, began, silence)
+	receipt := new(Receipt)
+	if err == nil && (codec.Unmarshal(message, receipt) != nil || len(receipt.Logged) != len(request.Shares)) {
+		err = errs.New(errs.Unknown, "%s has sent a malformed receipt", d.to.addr)
+	}
+	if err != nil || call.Ended() {
+		end()
+		return receipt, err
+	}
+	silence.Reset(callTimeout)
+	go func() {
+		defer end()
+		_, _ = call.Recv() // The writers have asked again by then.
+	}()
+	return receipt, nil
+}
+
+// awaitReceipt returns the owner's first message that is no parcel.
+func awaitReceipt(call *rpc.Call, c *carrier, began time.Time, silence *time.Timer) ([]byte, error) {
+	silence.Reset(late.RelayWindow)
 	var p parcel
 	message, err := call.Recv()
 	if err != nil || call.Ended() || codec.Unmarshal(message, &p.Parcel) != nil {
 		c.add(nil)
-	} else {
+		return message, err
+	}
+	silence.Reset(late.RelayWindow)
+	if time.Since(began) < 2*carryTimeout {
 		c.add(&p)
 		_ = call.Send(codec.Marshal(p.acknowledged)) // The owner may have answered without it.
-		if message, err = call.Recv(); time.Since(began) < 2*carryTimeout {
-			call.AllTaken() // The owner cannot have stopped waiting.
-		}
-		if err != nil { // The owner has logged the shares, so nothing is a refusal now.
-			err = errs.New(errs.Unknown, "no receipt from %s: %v", addr, err)
-		}
+	} else { // The owner has probably stopped waiting, and a message that it does not take costs the connection.
+		c.add(nil)
 	}
-	if err != nil {
-		return nil, err
+	if message, err = call.Recv(); err != nil { // The owner has logged the shares, so nothing is a refusal now.
+		return nil, errs.New(errs.Unknown, "no receipt: %v", err)
 	}
-	receipt := new(Receipt)
-	if codec.Unmarshal(message, receipt) != nil || len(receipt.Logged) != len(request.Shares) {
-		return nil, errs.New(errs.Unknown, "%s has sent a malformed receipt", addr)
+	if time.Since(began) < 2*carryTimeout {
+		call.AllTaken() // The owner cannot have stopped waiting.
 	}
-	return receipt, nil
+	return message, nil
 }

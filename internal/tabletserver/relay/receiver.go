@@ -96,7 +96,9 @@ func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, relay
 		by = tabletgroup.Relay{
 			Carry:   func(c *wal.Carriage) { c.End(r.entrust(&c.Parcel, relay)) },
 			WaitsTo: answerBy,
-			Release: func() { _ = relay.Send(r.receipt(request, r.soFar(ctx, request.Shares, first, repeated, outcomes))) }, // Copies will ask again.
+			Release: func(refused []wire.ShareFailure) { // If that fails, copies will ask again.
+				_ = relay.Send(r.receipt(request, r.soFar(ctx, request.Shares, first, repeated, slices.Concat(outcomes.Failures, refused))))
+			},
 		}
 	}
 	if slices.Contains(first, true) {
@@ -108,11 +110,15 @@ func (r *Receiver) receive(ctx context.Context, request *wire.SharedWrite, relay
 	return outcomes, nil
 }
 
-// soFar returns the outcomes of a delivery whose record is not durable yet, given those of the shares that have been declined.
-func (r *Receiver) soFar(ctx context.Context, shares wire.Shares, first []bool, repeated []int, declined *wire.ShareOutcomes) *wire.ShareOutcomes {
-	outcomes := &wire.ShareOutcomes{Logged: make(wire.LogMarks, len(shares)), Failures: slices.Clone(declined.Failures)}
+// soFar returns the outcomes of a delivery whose record is not durable yet, given the copies that have done nothing.
+func (r *Receiver) soFar(ctx context.Context, shares wire.Shares, first []bool, repeated []int, declined []wire.ShareFailure) *wire.ShareOutcomes {
+	outcomes := &wire.ShareOutcomes{Logged: make(wire.LogMarks, len(shares)), Failures: declined}
+	logging := slices.Clone(first)
+	for _, f := range declined {
+		logging[f.Share] = false
+	}
 	for i := range shares {
-		if first[i] {
+		if logging[i] {
 			outcomes.Failures = append(outcomes.Failures, wire.ShareFailure{Share: i, Error: errLogging, Logging: true})
 		}
 	}

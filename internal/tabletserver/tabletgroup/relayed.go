@@ -56,9 +56,11 @@ func refuseIf(shares []share, fails func(*share) error) (found bool) {
 type Relay struct {
 	// Carry is called if the delivery offers to carry the record and the log accepts. It must end the carriage.
 	Carry func(*wal.Carriage)
-	// Release is called if the record is not durable by WaitsTo. The write then goes on waiting.
-	Release func()
+	// Release is called if the record is not durable by WaitsTo, with the shares that it leaves out. The write then goes on waiting.
+	Release func(refused []wire.ShareFailure)
 	WaitsTo time.Time
+
+	refused []wire.ShareFailure
 }
 
 // awaitOrRelease returns once a record is durable, or the relay has been released.
@@ -69,7 +71,7 @@ func (by Relay) awaitOrRelease(log *wal.Writer, pos ids.Position) {
 	ctx, cancel := context.WithDeadline(context.Background(), by.WaitsTo)
 	defer cancel()
 	if log.Wait(ctx, pos) != nil && ctx.Err() != nil {
-		by.Release()
+		by.Release(by.refused)
 	}
 }
 
@@ -116,18 +118,18 @@ func (tg *Group) WriteShares(
 	if carriage.Wanted() {
 		by.Carry(carriage)
 	}
+	for i, s := range shares {
+		if chosen[i] && (pos == 0 || s.refusal != nil) {
+			by.refused = append(by.refused, wire.ShareFailure{Share: i, Error: errs.From(cmp.Or[error](s.refusal, errGoDirect)), Entry: s.misrouted})
+		}
+	}
 	if pos != 0 {
 		err = tg.awaitDurableFor(ctx, by, pos, true, w.cells.Size())
 	}
 	if err != nil {
 		return nil, logged, err
 	}
-	for i, s := range shares {
-		if chosen[i] && (pos == 0 || s.refusal != nil) {
-			refused = append(refused, wire.ShareFailure{Share: i, Error: errs.From(cmp.Or[error](s.refusal, errGoDirect)), Entry: s.misrouted})
-		}
-	}
-	return refused, wire.LogMark{Writer: tg.Owner.Incarnation, Position: pos}, nil
+	return by.refused, wire.LogMark{Writer: tg.Owner.Incarnation, Position: pos}, nil
 }
 
 // damaged refuses a share that is not as its writer sent it.
