@@ -17,7 +17,7 @@ Only the last was built.
 
 ## Choice
 
-The receipt then says of each new share that it is in the log and not yet durable. That is no refusal, so the share keeps its name. The relay hangs up, and the owner's handler goes on waiting, with its room at the gate.
+The receipt then says of each new share that it is in the log and not yet durable. That is no refusal, so the share keeps its name. The relay lets the writers go, and the owner's handler goes on waiting, with its room at the gate.
 The writer sends a copy, as it would for a lost answer, and a copy is answered at the latest with its delivery. Nothing changes while a log takes under 250 ms: the wait has no timer unless the record is still pending.
 
 A client of 0.2.0 does not know the new flag, and takes the answer for a lost one. It tries the next relay, and is served as quickly.
@@ -29,7 +29,7 @@ A client of 0.2.0 does not know the new flag, and takes the answer for a lost on
 | after, with the earlier client's rules | 1.2 | 1.4 | 3.2 |
 | direct | | | 3.0 |
 
-While a log is slow, each share crosses the network once more for about every 300 ms, and the relay makes four connections a second to that owner.
+While a log is slow, each share crosses the network once more for about every 300 ms.
 
 ## Wrong guesses
 

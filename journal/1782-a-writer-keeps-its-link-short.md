@@ -21,6 +21,9 @@ The backlog of 3 s takes the link 6 s to clear, and the newest batches go first.
 The last: `client/uplink.go`. It aims at 150 ms more than the quickest answer, and cuts at 250 ms more. In between it grows by an eighth in each round trip, so a writer whose answers are slow for other reasons is not held down.
 A silent call gives its bytes back after 400 ms, so a dead relay does not delay the turn to the next. A writer that has never had a late answer sends as before.
 
+Two rules came later. A call is cut no smaller than 8 KiB, lest an overloaded relay get more calls for the same rows. With 16 KiB the distant writer fell behind again.
+And a late answer cuts nothing if a later call was answered in time. At full size, with one slow relay of twenty, batches had waited at their clients for 83 ms of a p99 of 315. By reading, that relay had halved their bounds.
+
 Copies stay outside the bound. There are at most three of each share before all relays count as silent, and they proved too few to matter.
 
 ## Wrong guesses

@@ -28,13 +28,16 @@ const (
 type uplink struct {
 	mu       sync.Mutex
 	bytes    int
-	answered int64         // Bytes, so far.
-	bound    int           // Zero if there is none.
-	least    time.Duration // Of the answers. Zero until there is one.
+	answered int64 // Bytes, so far.
+	// Calls are numbered as they begin. prompt is the latest that has been answered in time, so the link has held up none before it.
+	calls, prompt int64
+	bound         int           // Zero if there is none.
+	least         time.Duration // Of the answers. Zero until there is one.
 }
 
 // sending is one call's part of an uplink.
 type sending struct {
+	number   int64
 	began    time.Time
 	bytes    int
 	answered int64 // The uplink's, then.
@@ -56,8 +59,8 @@ func (u *uplink) room() int {
 func (u *uplink) begin(now time.Time, bytes int) sending {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.bytes += bytes
-	return sending{now, bytes, u.answered}
+	u.bytes, u.calls = u.bytes+bytes, u.calls+1
+	return sending{u.calls, now, bytes, u.answered}
 }
 
 // end is told of a call's first answer, or that it has none. What was answered while the call was under way shows the link's speed.
@@ -74,8 +77,11 @@ func (u *uplink) end(now time.Time, s sending, outcome window.Outcome) {
 	}
 	aimed := min(u.least+aimedDelay, promptRead)
 	fitting := int(min(float64(u.answered-s.answered)*float64(aimed)/float64(took), mostUplinkBytes))
+	if outcome == window.Answered && took < aimed {
+		u.prompt = max(u.prompt, s.number)
+	}
 	switch {
-	case took >= min(u.least+lateDelay, relaySilence):
+	case took >= min(u.least+lateDelay, relaySilence) && s.number > u.prompt:
 		if fitting = max(fitting, leastUplinkBytes); u.bound == 0 || fitting < u.bound {
 			u.bound = fitting
 		}

@@ -44,3 +44,13 @@ func TestAnUplinkWithRoomSoonForgetsASilentRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSlowRelayDoesNotBoundAnUplink(t *testing.T) {
+	var u uplink
+	var began time.Time
+	slow, prompt := u.begin(began, 8000), u.begin(began, 8000)
+	u.end(began.Add(20*time.Millisecond), prompt, window.Answered)
+	if u.end(began.Add(relaySilence), slow, window.Silent); u.room() != math.MaxInt {
+		t.Errorf("there is room for %d bytes", u.room())
+	}
+}
