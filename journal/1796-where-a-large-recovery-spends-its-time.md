@@ -48,6 +48,9 @@ Reasoned, and not built:
 
 The five. **The goals were missed in that run, which had none of them.**
 
+The next run had them, but still the writers' fault, and missed the goals too: a machine took 6.1 s, a zone 28 and a cold start 47.
+In the zone, dealing ended 1.9 s after the catalog served, where it had been 2.4. But the catalog's claims took 3.2 s each, which is about one timeout of a call to etcd. That was not traced. The logs, of 38 MB, again took up to 14 s to read and sort.
+
 ## Wrong guess
 
 That the workers' cost for each tablet would be the largest term. A profile of one machine had no large function, at about 150 µs a tablet. The run above waited for its logs and for etcd.
