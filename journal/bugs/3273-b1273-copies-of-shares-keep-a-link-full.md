@@ -41,3 +41,4 @@ After a relay has been silent or late, a writer takes a few more round trips to 
 
 An independent test of the second fix filled two thirds of a link of 4 Mbit/s, on real processes. After a cut of 3 s no batch failed. After one of 6 s about 90% did, for the remaining 45 s, as with 0.2.0 and as with direct writes.
 By reading, the writer then has lost patience and goes direct, and the bound counts only calls to relays. To count direct calls too needs a rule for when a silent one gives its bytes back, or one dead owner would stop all writes. That has not been tried.
+`sim.TestBugDirectWritesKeepALinkFullAfterALongCut` is the expected failure.

@@ -29,3 +29,4 @@ A relay takes up to a second to give up an owner that falls silent just after it
 
 If the late machine also has the relay, the batches of the first 4 s still take 3 to 5 s in the simulation, and later ones 1 to 2 s. All took 10 s before.
 The next relay is cold. Its first readings leave out the late owners, since it waits only 100 ms for them, and a writer among 2,000 asks again only every 1.5 s.
+`sim.TestBugARelayWhosePacketsAreLateStallsACrowdForSeconds` is the expected failure.

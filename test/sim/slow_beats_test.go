@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/internal/tabletserver/relay"
 	"github.com/terntables/tern/test/sim/world"
@@ -124,6 +125,20 @@ func TestBugOwnersWhosePacketsAreLateStarveACrowd(t *testing.T) {
 			})
 		})
 	}
+}
+
+// B1300. The next relay has yet to hear from the late owners, and a crowd's writers seldom ask it again.
+func TestBugARelayWhosePacketsAreLateStallsACrowdForSeconds(t *testing.T) {
+	onLargeStage(t, func(st *largeStage) {
+		defer st.crowdAt(st.relays[0], 2000)()
+		batch := st.inTurn(40)
+		defer toEach([]*node{st.relays[0], st.owners[0], st.owners[1]}, func(n *node) func() { return n.DelaySending(200 * time.Millisecond) })()
+		results := st.steadily(25*time.Millisecond, 3*time.Second, serviceLimit, batch)
+		slow := slices.DeleteFunc(results, func(r result) bool { return r.took < 1500*time.Millisecond })
+		if complain := testkit.KnownBug(t, 1300); len(slow) > 0 {
+			complain("%d batches took over 1.5 s", len(slow))
+		}
+	})
 }
 
 // inTurn returns a batchOf that so many new writers take turns at. Each has written once.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/terntables/tern"
 	"github.com/terntables/tern/internal/base/parallel"
+	"github.com/terntables/tern/internal/base/testkit"
 	"github.com/terntables/tern/internal/client"
 	"github.com/terntables/tern/internal/rpc/wire"
 	"github.com/terntables/tern/test/sim/world"
@@ -230,6 +231,21 @@ func TestRelayedBatchesClearABacklogAtTheSpeedOfTheirLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+// B1273. The cut outlasts the writer's patience with its relays, and its direct calls have no bound on their bytes.
+func TestBugDirectWritesKeepALinkFullAfterALongCut(t *testing.T) {
+	onLargeStage(t, func(st *largeStage) {
+		const interval, bytes = 100 * time.Millisecond, 1000
+		st.settleWriter()
+		defer st.host.LimitSending(len(st.servers) * bytes * int(time.Second/interval) * 3 / 2)()
+		time.AfterFunc(time.Second, func() { time.AfterFunc(7*time.Second, st.Cut(hostsOf(st.servers...), []*world.Host{st.host})) })
+		results := st.steadily(interval, 35*time.Second, 10*time.Second, st.batchOf("", 1000, bytes))
+		failed := slices.DeleteFunc(results, func(r result) bool { return r.err == nil || r.at < 25*time.Second })
+		if complain := testkit.KnownBug(t, 1273); len(failed) > 0 {
+			complain("%d batches failed that began over 17 s after the cut", len(failed))
+		}
+	})
 }
 
 // B1274.
