@@ -108,16 +108,21 @@ func TestBugAMemberThatReturnsAsTheQuorumEndsGivesUpItsVote(t *testing.T) { // N
 			c := newTrio(t)
 			c.write(0, 1)
 			before := c.members[0].etcd.Server.MemberID()
-			c.stop(0)
 			failed := make(chan struct{})
-			var once sync.Once
+			asked := false
 			c.configs[0].Rejoining = func(context.Context, kv.Store) error {
-				once.Do(func() { when(c, sync.OnceFunc(func() { c.stop(2); close(failed) })) })
+				if !asked {
+					asked = true
+					when(c, sync.OnceFunc(func() { c.stop(2); close(failed) }))
+				}
 				return nil
 			}
-			returned, err := StartMember(c.ctx, c.configs[0])
-			must(t, err)
-			c.members[0] = returned
+			for !asked { // If the others are too slow to commit that write, it starts as if they had no quorum, which is not the case to test.
+				c.stop(0)
+				returned, err := StartMember(c.ctx, c.configs[0])
+				must(t, err)
+				c.members[0] = returned
+			}
 			select {
 			case <-failed:
 			case <-c.ctx.Done():
