@@ -42,7 +42,7 @@ This is run 2's third steady phase, of 30 s, with all generators. Waits are in m
 | a batch: p50; p99 | **117; 557** | 19; 89 | One bare round trip to all 42 workers at once (14.6; 88.7), and at the median one to a storage node (2.6) and a sync (1.7). No design can take less. |
 | | | 41; over 89 | The same for relays as they are: a second trip to all owners, one to the relay, and half a beat. |
 | a scan: p50; p99 | **9.7; 80** | 6.1; 30 | A bare round trip with a scan's 96 KiB (3.5; 29.7), and one for the fence (2.6). |
-| cores of servers and storage nodes | **62** | 27 | The model's floor ([945](945-the-sizing-model-with-relays.md)) |
+| cores of servers and storage nodes | **62** | 27 | The modelled floor. The goal is twice that. |
 
 The bare figures are from the same loaded machines in the same seconds, so some of Tern's own queueing is in them.
 
@@ -79,7 +79,7 @@ So the machines mostly wait, and they wait for whichever is slowest: a batch cro
 | seconds until | a machine falls silent | | a zone loses power | | a cold start | |
 | --- | --- | --- | --- | --- | --- | --- |
 | run | 2 | 3 | 2 | 3 | 2 | 3 |
-| a master leads | | | 2.8 | 2.3 | 6.4 | 11.3, and another at 19.7 |
+| a master leads | | | 2.8 | 2.3 | 6.4 | 11.3; it lost its lease, and another led at 19.7 |
 | the dead servers are fenced | 2.6 | 1.6 | 5.1 | 5.4 | 11.6 | 14.8 |
 | the catalog serves | 3.8 | 2.0 | 8.4 | 9.3 | 14.9 | 16.6 |
 | the tablets are dealt out | 4.1 | 2.3 | 10.8 | 11.2 | 22.0 | 26.3 |
@@ -104,4 +104,4 @@ Those limits are a second of silence or an election, a few round trips to etcd, 
 | One machine's packets are 200 ms late for 15 s | 2 | The median batch of those 45 s took 5.5 s, and the worst 15 (B1300). None failed. |
 | 2,000 writers reconnect with 15 s of backlog | 1 | **Collapse.** The writers of two generators spent their cores on dials until the kernel killed some for their memory ([B1340](bugs/3340-b1340-a-starved-client-dialled-for-good.md)). |
 | 2,000 writers go on after a cold start | 2 | **Collapse,** in the same way, on 13 generators. |
-| | 3 | **Collapse.** No process ran out of memory, but almost nothing was written for 95 s. All writers looked up all tablets at once, and their dials, 140,000 a second, filled every generator's tunnel and one worker's. **Seventeen healthy servers were fenced** as cut off. Three generators had not come back after 170 s. |
+| | 3 | **Collapse.** No process ran out of memory, but almost nothing was written for 95 s. All writers looked up all tablets at once, and their dials, 140,000 a second, filled every generator's tunnel and one worker's. **That worker's servers were fenced,** 17 times in all, most as cut off. Three generators had not come back after 170 s. |
