@@ -533,21 +533,16 @@ func (tr *trial) requireDropsSince(since time.Time, want ...string) {
 func TestBugAFailbackHidesNoDropFromARestore(t *testing.T) {
 	withPair(t, func(p *pair, f *followerProcess) {
 		east, west := p.source, p.second
-		drop := func(at *trial, prefix string) {
-			time.Sleep(time.Second)
-			at.must(at.admin.DropRows(at.within(serviceLimit), mirrored, tern.Prefix([]byte(prefix))))
-			time.Sleep(time.Second)
-		}
 		first := time.Now()
-		drop(east, "a")
+		dropAt(east, "a")
 		f.start()
 		p.settle()
-		drop(east, "b")
+		dropAt(east, "b")
 		beforeFailover := time.Now()
 		_, err := west.admin.FailOver(west.within(repairLimit), mirrored, east.admin)
 		west.must(err)
 		west.must(f.result())
-		drop(west, "c")
+		dropAt(west, "c")
 		lastBackup := time.Now()
 		east.must(east.admin.DropTable(east.within(serviceLimit), mirrored))
 		west.must(west.admin.EnableStream(west.within(serviceLimit), mirrored, day))
@@ -564,6 +559,80 @@ func TestBugAFailbackHidesNoDropFromARestore(t *testing.T) {
 		east.requireDropsSince(afterFailback)
 		if own, err := east.admin.Drops(east.within(serviceLimit), mirrored); len(own) > 0 || err != nil {
 			t.Errorf("the new table's own drops are %+v: %v", own, err)
+		}
+	})
+}
+
+// dropAt leaves a second on each side of the drop.
+func dropAt(site *trial, prefix string) {
+	time.Sleep(time.Second)
+	site.must(site.admin.DropRows(site.within(serviceLimit), mirrored, tern.Prefix([]byte(prefix))))
+	time.Sleep(time.Second)
+}
+
+// B1351.
+func TestBugAReplicaThatBeginsAnewIsToldOfTheDropsThatItMissed(t *testing.T) {
+	withPair(t, func(p *pair, f *followerProcess) {
+		f.start()
+		p.settle()
+		f.kill()
+		dropAt(p.source, "a")
+		backedUp := time.Now()
+		p.second.must(p.second.admin.DropTable(p.second.within(serviceLimit), mirrored))
+		p.newFollower(follow.Config{}).start()
+		p.settle()
+		p.second.requireDropsSince(backedUp, "a")
+		p.second.requireDropsSince(time.Now())
+	})
+}
+
+// copyAcross backs up the table at one site and copies that in at another. It returns the time from which drops are then listed.
+func copyAcross(from, to *trial, name string) time.Time {
+	place := new(memoryPlace)
+	_, err := from.admin.CreateBackup(from.within(repairLimit), name, mirrored, time.Time{})
+	from.must(err)
+	from.must(from.admin.CopyOut(from.within(repairLimit), name, &tern.Copy{Place: place}))
+	job := &tern.Copy{Place: place}
+	to.must(to.admin.CopyIn(to.within(repairLimit), name, job, tern.RestoreOptions{}))
+	return job.Started
+}
+
+// B1352.
+func TestBugACopyOfATableThatStayedBehindIsToldOfTheDropsThatItMissed(t *testing.T) {
+	withPair(t, func(p *pair, f *followerProcess) {
+		east, west := p.source, p.second
+		f.start()
+		dropAt(east, "a")
+		p.settle()
+		restart := f.kill()
+		dropAt(east, "b")
+		east.requireDropsSince(copyAcross(west, east, "of-a-replica"), "b")
+		restart()
+		p.settle()
+		_, err := west.admin.FailOver(west.within(repairLimit), mirrored, east.admin)
+		west.must(err)
+		west.must(f.result())
+		dropAt(west, "c")
+		drops, err := west.admin.DropsSince(west.within(serviceLimit), mirrored, copyAcross(east, west, "of-a-source"))
+		if west.must(err); len(drops) == 0 {
+			t.Error("the copy of the former source is told of no drop")
+		}
+	})
+}
+
+// B1353.
+func TestBugACopyOfASourceThatMissedItsFailoverIsToldOfNoDrop(t *testing.T) {
+	withPair(t, func(p *pair, f *followerProcess) {
+		east, west := p.source, p.second
+		f.start()
+		p.settle()
+		_, err := west.admin.Promote(west.within(repairLimit), mirrored)
+		west.must(err)
+		west.must(f.result())
+		dropAt(west, "a")
+		drops, err := west.admin.DropsSince(west.within(serviceLimit), mirrored, copyAcross(east, west, "late"))
+		if west.must(err); len(drops) == 0 {
+			testkit.KnownBug(t, 1353)("the copy of the former source is told of no drop")
 		}
 	})
 }

@@ -59,7 +59,7 @@ func (j *Job) In(ctx context.Context, c *client.Client, table string, keepRules 
 	if err != nil {
 		return err
 	}
-	j.Source, j.Started = m.Backup.Table, time.UnixMicro(m.Backup.Started).UTC()
+	j.Source, j.Started = m.Backup.Table, time.UnixMicro(min(m.Backup.Started, cmp.Or(m.Backup.CurrentAt, m.Backup.Started))).UTC()
 	draft := "_copy-in." + sum([]byte(m.id() + table))[:12]
 	a := &arrival{Job: j, manifest: m, client: c, draft: draft, ledger: draft + ".done"}
 

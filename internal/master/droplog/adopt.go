@@ -1,7 +1,6 @@
 package droplog
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/terntables/tern/internal/base/errs"
@@ -11,7 +10,8 @@ import (
 )
 
 // Adopt records drops that a replica's source has made, in another cluster. Here they belong to an earlier table of the name,
-// which has no bytes to erase. It is safe to repeat, but not at the same time for one name.
+// which has no bytes to erase. They count as landing now, since that table may never have got them, however late it was backed up.
+// It is safe to repeat, but not at the same time for one name.
 func (l *Log) Adopt(ctx context.Context, name, cluster string, drops []wire.Drop) error {
 	if err := l.awaitLoaded(ctx); err != nil {
 		return err
@@ -21,15 +21,14 @@ func (l *Log) Adopt(ctx context.Context, name, cluster string, drops []wire.Drop
 		return errs.New(errs.Busy, "recording the source's drops: %w", err)
 	}
 	var records []registry.Drop
-	size := 0
+	size, now := 0, l.now()
 	for i, d := range l.unknown(name, drops) {
 		if _, err := d.Rows.Unpack(); err != nil {
 			return errs.New(errs.Invalid, "malformed drop: %w", err)
 		}
-		ended := cmp.Or(d.Ended, l.now())
 		records = append(records, registry.Drop{Name: name, Drop: wire.Drop{
 			Table: table, ID: ids.Ticket(table) + ids.Ticket(i), Forgotten: d.Forgotten, Host: "cluster " + cluster, Rows: d.Rows,
-			Began: d.Began, Ended: ended, Complete: d.Complete, Erased: ended,
+			Began: d.Began, Ended: now, Complete: d.Complete, Erased: now,
 		}})
 		size += records[i].Size()
 	}

@@ -82,14 +82,10 @@ func (e *Eraser) listForSite(ctx context.Context, request *wire.ListDropsRequest
 	})
 	reply := new(wire.ListDropsReply)
 	for _, d := range all {
-		switch {
-		case followed.Promoted == nil:
-		case d.Ended == 0 || d.Ended > followed.Advanced: // A table that stayed behind in the failover has its rows, however late it was backed up.
-			d.Ended = 0
-		case followed.Source.Cluster == request.ForSite: // It came from there.
-			continue
+		if followed.Promoted != nil && followed.Source.Cluster == request.ForSite && d.Ended != 0 && d.Ended <= followed.Advanced {
+			continue // It came from there.
 		}
-		reply.Drops = append(reply.Drops, wire.Drop{Rows: d.Rows, Forgotten: d.Forgotten, Began: d.Began, Ended: d.Ended, Complete: d.Complete})
+		reply.Drops = append(reply.Drops, wire.Drop{Rows: d.Rows, Forgotten: d.Forgotten, Began: d.Began, Complete: d.Complete})
 	}
 	return reply, err
 }

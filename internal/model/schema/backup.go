@@ -13,6 +13,8 @@ type Backup struct {
 
 	// It holds every write acknowledged before Started, and none sent after Ended.
 	Started, Ended int64
+	// CurrentAt, unless it is zero, says that the table may have lacked the drops that another site made after that time.
+	CurrentAt int64 `json:",omitempty"`
 	// Horizon is the cluster's at the end. What had expired by then is not in it.
 	Horizon int64
 	Expires int64 `json:",omitempty"` // When it will be deleted. Zero is never.

@@ -64,7 +64,7 @@ type AdvanceReplicaRequest struct {
 	Replica *schema.Replica `cbor:",omitempty"`
 	// Offsets, unless nil, are Kafka's offsets of the source. The replica has the rows of all messages before them, or will when it has been seeded.
 	Offsets *schema.Offsets `cbor:",omitempty"`
-	// Drops are from the source's record, for a restore at this site to list. One with no Ended counts as landing now.
+	// Drops are from the source's record, for a restore at this site to list. They count as landing now.
 	Drops []Drop `cbor:",omitempty"`
 }
 
