@@ -326,8 +326,7 @@ func (fl *Files) importFile(ctx context.Context, path string, t *turn) error {
 	}
 	if earlier.Written.First != nil && earlier.Began < fl.dropped {
 		t.timed, t.trace.isBlocked = !earlier.Written.Chosen, true
-		return errors.New("an earlier run wrote some of it, and it is not written again, since that could bring dropped rows back: " +
-			"import just its mended lines, or all of it by itself and repeat the drops")
+		return t.adviseAfterDrop(ctx)
 	}
 	im.Client, im.cluster, im.ProgressFile, im.Force = fl.Client, fl.cluster, fl.progressOf(path), fl.Force
 	if im.turn, t.timed = t, !im.mayChoose(); im.Readings == nil || im.Readings.Mapping.TimeField() == "" {

@@ -303,6 +303,19 @@ func TestBugAFileThatHasTheCellOfAMendedLineIsNamedAfterADrop(t *testing.T) {
 	testkit.Equal(t, "whether the second is named", strings.HasSuffix(s.failures, errAfterBlocked.Error()), true)
 }
 
+// B1354. The first file's mended line has a cell of the second.
+func TestBugOfTwoMendedFilesTheLaterIsImportedWholeAfterADrop(t *testing.T) {
+	s := newFileSet(t, "a,1800000000s,0\nm,1,2,3,4\n", "m,1800000000s,1\nz,1,2,3,4\n")
+	s.mustFailWith("bad lines")
+	testkit.Check(t, s.client.DropRows(t.Context(), "t", tern.Prefix([]byte("x"))))
+	s.write(0, "a,1800000000s,0\nm,1800000000s,0\n")
+	s.write(1, "m,1800000000s,1\nz,1800000000s,1\n")
+	s.force = true
+	s.mustFailWith("2 of 2 files")
+	testkit.Equal(t, "how many may have just their mended lines imported", strings.Count(s.failures, "just its mended lines"), 1)
+	testkit.Equal(t, "whether the second must be imported whole", strings.HasSuffix(s.failures, "so that it still wins, and repeat the drops"), true)
+}
+
 // As after a run of Tern 0.2.0, which kept no lists.
 func TestAFileIsWrittenAgainWholeIfAnEarlierOneHasNoListOfCells(t *testing.T) {
 	s := newFileSet(t, "a,1,2,3,4\n", "b,1800000000s,1\n")

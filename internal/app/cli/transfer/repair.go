@@ -23,7 +23,24 @@ var (
 		"Those are not written again, since that could bring dropped rows back: import it by itself, and repeat the drops")
 	errAfterBlocked = errors.New("it is in the table, but may have cells in common with an earlier file that is left to be imported by itself: " +
 		"import this one by itself after that, so that it still wins, and repeat the drops")
+	errPartlyWritten = errors.New("an earlier run wrote some of it, and it is not written again, since that could bring dropped rows back")
 )
+
+// adviseAfterDrop returns what to do about a file that has changed, and of which some was written before a drop.
+func (t *turn) adviseAfterDrop(ctx context.Context) error {
+	if err := t.awaitAll(ctx); err != nil {
+		return err
+	}
+	if t.followsBlocked() { // Its mended lines alone would leave that file's cells the newest.
+		return fmt.Errorf("%w: import all of it by itself after the earlier files, so that it still wins, and repeat the drops", errPartlyWritten)
+	}
+	return fmt.Errorf("%w: import just its mended lines, or all of it by itself and repeat the drops", errPartlyWritten)
+}
+
+// followsBlocked reports whether an earlier file is left to be imported by itself. They must all have ended.
+func (t *turn) followsBlocked() bool {
+	return slices.ContainsFunc(t.before, func(other trace) bool { return other.isBlocked })
+}
 
 // repair is a pass over a finished file.
 type repair struct {
@@ -85,7 +102,7 @@ func (fl *Files) repairIfOvertaken(ctx context.Context, path string, file *os.Fi
 		return err
 	}
 	// A blocked file's bounds are only of what it has written, and its text may have more.
-	if t.listed.Written.First != nil && slices.ContainsFunc(t.before, func(other trace) bool { return other.isBlocked }) {
+	if t.listed.Written.First != nil && t.followsBlocked() {
 		t.trace.isBlocked = true
 		return errAfterBlocked
 	}
