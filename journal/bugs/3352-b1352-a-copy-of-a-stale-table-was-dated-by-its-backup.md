@@ -11,7 +11,7 @@ An independent test of B1263's fix copied a lagging replica's backup in at the s
 ## Fix
 
 A backup's description has `CurrentAt`, from which `copy-in` lists. For a replica it is the source's time up to which that was complete, read before the flush.
-For a broken replica or a read-only table nothing says when, so all drops are listed. To move `Started` itself would have changed when a backup may expire.
+For a broken replica nothing says when, so all drops are listed. To move `Started` itself would have changed when a backup may expire.
 
 ## Test
 
@@ -19,4 +19,4 @@ For a broken replica or a read-only table nothing says when, so all drops are li
 
 ## Cost
 
-One more field in the records and manifests of such backups, which 0.2.0 passes over. A copy of any read-only table is told of all drops under its name. B1353 is what remains.
+One more field in the records and manifests of such backups, which 0.2.0 passes over. B1353 is what remains, with the former source, for which the first fix caused B1355.

@@ -3,7 +3,7 @@
 ## How it showed
 
 Found while fixing B1352. A replica is promoted without its source, and drops a device. The old source is backed up later, and that is copied in at the new site. The device is there, and no drop is listed.
-By the code, the same holds for a third site that still follows the old source, for a promoted replica that had lagged behind a drop, and for backups by 0.2.0.
+So it is after an orderly failover (B1355). By the code, the same holds for a third site that still follows the old source, for a promoted replica that had lagged behind a drop, and for backups by 0.2.0.
 
 ## Cause
 

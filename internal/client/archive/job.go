@@ -23,7 +23,7 @@ type Job struct {
 	Tablets, TabletsDone, Bytes, Cells atomic.Int64
 
 	// In sets these to the name of the table that the backup was of, and to when it started.
-	// If that table was a replica or read-only, Started is a time up to which it had all of another site's drops.
+	// If that table was a replica, Started is a time up to which it had all of another site's drops.
 	Source  string
 	Started time.Time
 }
