@@ -13,6 +13,8 @@ Each was on 32 cores. The first five rows are from notes and from a review, sinc
 | 8216d182, without the race detector, the planted bugs, the accidents, the bugs' scripts, `install` and `compat`, and with 128 trials | crowded | 2,948 passed, 1 failed | `TestAttacksByAClient…` made frames of version 7 by hand. One test passed in 433 s where it had taken 5: [B1266](bugs/3266-b1266-many-additions-to-one-row-took-square-time.md). |
 | 182d8cbb, only the linter and the simulation | quiet | stopped after 8 minutes, to begin the next; 91 passed and none failed | |
 | e2af362d, in a fresh clone | quiet, after its first minutes | 5,320 passed, 0 failed, 14 skipped, in 30:13 and 48,428 CPU seconds | |
+| 990713ac | quiet | passed, in 31:36 | |
+| 4092f4ef, in a fresh clone | a load of 150 to 300 | 5,447 passed, 1 failed, 14 skipped, in 48:09 | `TestBugAMemberThatReturnsAsTheQuorumEnds…` missed its case: the member started without having found the others' quorum, probably since a peer has only 300 ms to accept. It now starts the member again until it has. A second reader found it as strict. |
 
 ## What was learnt
 
