@@ -15,6 +15,7 @@ Each was on 32 cores. The first five rows are from notes and from a review, sinc
 | e2af362d, in a fresh clone | quiet, after its first minutes | 5,320 passed, 0 failed, 14 skipped, in 30:13 and 48,428 CPU seconds | |
 | 990713ac | quiet | passed, in 31:36 | |
 | 4092f4ef, in a fresh clone | a load of 150 to 300 | 5,447 passed, 1 failed, 14 skipped, in 48:09 | `TestBugAMemberThatReturnsAsTheQuorumEnds…` missed its case: the member started without having found the others' quorum, probably since a peer has only 300 ms to accept. It now starts the member again until it has. A second reader found it as strict. |
+| 7435404e, in a fresh clone | quiet | 5,473 passed, 0 failed, 14 skipped, in 34:40 | The tests that were new or changed since 990713ac then ran 11,956 times, and none failed. The dearest ran only a few times. |
 
 ## What was learnt
 
