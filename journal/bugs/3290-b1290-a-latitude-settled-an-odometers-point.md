@@ -16,7 +16,8 @@ That half of B661's fix is undone, since it had traded a refusal for a wrong ans
 
 ## Test
 
-`transfer.TestBugAFileWithTabsMayShowItsDecimalPointAnywhereInTheColumn`. B733's and B1118's tests now have their evidence in the doubted column, so that each still turns on its own case.
+`transfer.TestBugAFileWithTabsMayShowItsDecimalPointAnywhereInTheColumn`. It replaces `TestBugAFileWithTabsMayShowItsDecimalPointAnywhere`, which required that another column settles a number's point. That was this bug, so such files must now be doubted.
+B733's and B1118's tests now have their evidence in the doubted column, so that each still turns on its own case.
 
 ## Cost
 
